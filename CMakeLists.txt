@@ -17,8 +17,9 @@ weir_add_schemas()
 weir_add_library(util fmt::fmt spdlog::spdlog TBB::tbb absl::flat_hash_map absl::flat_hash_set
                  absl::btree absl::inlined_vector absl::function_ref absl::strings PkgConfig::xxhash
                  OpenSSL::Crypto nlohmann_json::nlohmann_json weir_schemas)
-weir_add_library(git weir_util PkgConfig::libdeflate PkgConfig::libisal ZLIB::ZLIB)
-weir_add_library(net weir_util Boost::headers OpenSSL::SSL PkgConfig::libcurl ZLIB::ZLIB)
+weir_add_library(platform weir_util)
+weir_add_library(git weir_platform PkgConfig::libdeflate PkgConfig::libisal ZLIB::ZLIB)
+weir_add_library(net weir_platform Boost::headers OpenSSL::SSL PkgConfig::libcurl ZLIB::ZLIB)
 weir_add_library(wire weir_git PkgConfig::libzstd roaring)
 weir_add_library(storage weir_git roaring PkgConfig::libgit2 PkgConfig::rocksdb)
 weir_add_library(graph weir_storage)
@@ -38,7 +39,7 @@ weir_prefer_static_libraries(weir-floor)
 
 if(WEIR_BUILD_TESTS)
   enable_testing()
-  foreach(library util git net wire storage graph replication server client)
+  foreach(library util platform git net wire storage graph replication server client)
     weir_add_unit_tests(${library})
   endforeach()
   add_library(fault_injection MODULE tests/support/fault_injection/fault_injection.cpp

@@ -1,4 +1,5 @@
-# One target per directory. Every .cpp file below the directory belongs to the target.
+# One target per directory. Every .cpp file below the directory belongs to the target. Those in a
+# directory named linux implement portable headers, and another system links its own instead.
 
 # weir_add_schemas() builds weir_schemas from every .proto file below src. src/a/b.proto gives the
 # header "a/b.pb.h".
@@ -59,7 +60,7 @@ function(weir_add_unit_tests name)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS tests/unit/${name}/*.cpp)
   add_executable(${name}_test ${sources})
   target_include_directories(${name}_test PRIVATE tests/unit)
-  target_link_libraries(${name}_test PRIVATE weir_${name} GTest::gmock_main rapidcheck)
+  target_link_libraries(${name}_test PRIVATE weir_${name} weir_platform GTest::gmock_main rapidcheck)
   set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
   add_test(NAME ${name} COMMAND ${name}_test)
   set_tests_properties(${name} PROPERTIES ENVIRONMENT "RC_PARAMS=seed=1" TIMEOUT 900)

@@ -1,6 +1,5 @@
 #include "bench/floor/floor_sync.h"
 
-#include <fcntl.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -63,7 +62,7 @@ std::jthread start_thread(Task task) {
 }
 
 void flush_file_system() {
-  if (syncfs(File::open(".", O_RDONLY).get_descriptor()) != 0) {
+  if (syncfs(File::open(".", OpenMode::read).get_descriptor()) != 0) {
     throw_system_error("flush", "the file system");
   }
 }

@@ -7,8 +7,8 @@
 
 #include "bench/floor/stream_format.h"
 #include "git/hasher.h"
+#include "platform/file.h"
 #include "util/c_pointer.h"
-#include "util/file.h"
 
 namespace weir::bench::floor {
 

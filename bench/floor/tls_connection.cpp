@@ -31,7 +31,7 @@ net::TlsContext create_tls_context(const Path& directory) {
               1 &&
           X509_STORE_add_cert(SSL_CTX_get_cert_store(context), SSL_CTX_get0_certificate(context)) ==
               1,
-      fmt::format("load {} and its key", certificate.native()));
+      fmt::format("load {} and its key", certificate.string()));
   SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
   SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256");
   SSL_CTX_set1_groups_list(context, "X25519");

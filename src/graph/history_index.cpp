@@ -3,9 +3,9 @@
 #include <array>
 
 #include "graph/index/commit_indexer.h"
+#include "platform/memory_limit.h"
 #include "util/blocking.h"
 #include "util/error.h"
-#include "util/memory_limit.h"
 #include "util/outage.h"
 
 namespace weir::graph {

@@ -2,11 +2,11 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
-#include <arpa/inet.h>
 
 // Boost.URL is compiled into this file, so that the programs load no library for it.
 #include <boost/url/src.hpp>
 
+#include "platform/network.h"
 #include "util/error.h"
 #include "util/text.h"
 
@@ -50,9 +50,9 @@ std::string Address::to_string() const {
 }
 
 bool Address::is_loopback() const {
-  in_addr ipv4{};
-  if (inet_pton(AF_INET, host.c_str(), &ipv4) == 1) {
-    return ntohl(ipv4.s_addr) >> 24 == IN_LOOPBACKNET;
+  constexpr char kLoopbackNetwork = 127;
+  if (const auto bytes = parse_ip_address(host); bytes && bytes->size() == sizeof(uint32_t)) {
+    return bytes->front() == kLoopbackNetwork;
   }
   return host == "localhost" || host == "::1";
 }

@@ -1,7 +1,6 @@
 #include "net/certificate_authority.h"
 
 #include <absl/strings/ascii.h>
-#include <arpa/inet.h>
 #include <openssl/err.h>
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
@@ -9,6 +8,8 @@
 #include <algorithm>
 
 #include "net/tls_context.h"
+#include "platform/network.h"
+#include "platform/random.h"
 #include "util/c_pointer.h"
 #include "util/error.h"
 #include "util/text.h"
@@ -34,9 +35,7 @@ void check_success(bool is_success, std::string_view action) {
 }
 
 std::string format_alternative_name(const std::string& host) {
-  in6_addr address{};
-  if (inet_pton(AF_INET, host.c_str(), &address) == 1 ||
-      inet_pton(AF_INET6, host.c_str(), &address) == 1) {
+  if (parse_ip_address(host)) {
     return "IP:" + host;
   }
   const auto is_name_character = [](char c) {
@@ -62,7 +61,7 @@ Pointer read_pem_file(const Path& path, auto decode) {
   const Bytes text = read_file(path);
   const Buffer buffer(BIO_new_mem_buf(text.data(), static_cast<int>(text.size())));
   Pointer object(decode(buffer.get(), nullptr, nullptr, nullptr));
-  check_success(object != nullptr, "read " + path.native());
+  check_success(object != nullptr, "read " + path.string());
   return object;
 }
 

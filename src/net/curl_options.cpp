@@ -4,7 +4,7 @@
 #include <array>
 #include <limits>
 
-#include "util/environment.h"
+#include "platform/environment.h"
 #include "util/text.h"
 
 namespace weir::net {

@@ -1,9 +1,6 @@
 #include "net/curl_transfer.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <fcntl.h>
-#include <linux/tcp.h>
-#include <netinet/in.h>
 
 #include <algorithm>
 
@@ -28,17 +25,6 @@ void wait_for_events(CURLM* multi, Deadline deadline) {
   const auto timeout = std::clamp<Milliseconds>(
       std::chrono::ceil<Milliseconds>(deadline - Clock::now()), {}, std::chrono::hours(1));
   curl_multi_poll(multi, nullptr, 0, static_cast<int>(timeout.count()), nullptr);
-}
-
-// Returns nullopt unless `socket` is connected.
-std::optional<Clock::duration> measure_round_trip_time(const FileDescriptor& socket) {
-  tcp_info info{};
-  socklen_t size = sizeof(info);
-  if (::getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0 ||
-      info.tcpi_min_rtt == UINT32_MAX) {
-    return std::nullopt;
-  }
-  return std::chrono::microseconds(info.tcpi_min_rtt);
 }
 
 }  // namespace
@@ -234,8 +220,8 @@ void CurlTransfer::check_connected() {
   if (connect_deadline_ == Deadline::max()) {
     return;
   }
-  for (const FileDescriptor& socket : connecting_sockets_) {
-    round_trip_time_ = round_trip_time_ ? round_trip_time_ : measure_round_trip_time(socket);
+  for (const ConnectingSocket& socket : connecting_sockets_) {
+    round_trip_time_ = round_trip_time_ ? round_trip_time_ : socket.measure_round_trip_time();
   }
   curl_off_t request_time = 0;
   curl_easy_getinfo(session_.easy.get(), CURLINFO_PRETRANSFER_TIME_T, &request_time);
@@ -250,8 +236,8 @@ void CurlTransfer::abandon_connection_attempts() {
   if (connecting_sockets_.empty()) {
     fail_to_connect();
   }
-  for (const FileDescriptor& socket : std::exchange(connecting_sockets_, {})) {
-    ::shutdown(socket.get(), SHUT_RDWR);
+  for (const ConnectingSocket& socket : std::exchange(connecting_sockets_, {})) {
+    socket.abort_connection();
   }
   has_silent_address_ = true;
   connect_deadline_ = get_deadline_after(request_.connect_timeout);
@@ -267,7 +253,7 @@ void CurlTransfer::fail(std::string_view cause, ErrorCode code) const {
 
 int CurlTransfer::handle_new_socket(void* self, curl_socket_t socket, curlsocktype /*purpose*/) {
   auto& transfer = *static_cast<CurlTransfer*>(self);
-  transfer.connecting_sockets_.emplace_back(::fcntl(socket, F_DUPFD_CLOEXEC, 0));
+  transfer.connecting_sockets_.emplace_back(socket);
   transfer.connect_deadline_ = get_deadline_after(transfer.request_.connect_timeout);
   return CURL_SOCKOPT_OK;
 }

@@ -4,7 +4,7 @@
 
 #include "net/curl_options.h"
 #include "net/curl_session.h"
-#include "util/file.h"
+#include "platform/network.h"
 
 namespace weir::net {
 
@@ -63,7 +63,7 @@ class CurlTransfer final : public ResponseStream {
   Clock::time_point header_time_;
   Deadline connect_deadline_ = get_deadline_after(request_.connect_timeout);
   // Duplicates of libcurl's descriptors, which it may close at any time.
-  std::vector<FileDescriptor> connecting_sockets_;
+  std::vector<ConnectingSocket> connecting_sockets_;
   bool has_silent_address_ = false;
   std::optional<Clock::duration> round_trip_time_;
   std::vector<CurlList> option_lists_;

@@ -1,7 +1,7 @@
 #include "net/http.h"
 
 #include <absl/strings/ascii.h>
-#include <strings.h>
+#include <absl/strings/match.h>
 
 #include <algorithm>
 
@@ -13,8 +13,7 @@ namespace {
 
 auto find_field(auto& fields, std::string_view name) {
   return std::ranges::find_if(fields, [&](const Headers::Field& field) {
-    return field.first.size() == name.size() &&
-           strncasecmp(field.first.data(), name.data(), name.size()) == 0;
+    return absl::EqualsIgnoreCase(field.first, {name.data(), name.size()});
   });
 }
 

@@ -10,7 +10,7 @@ namespace {
 
 void check_loaded(int result, const Path& file) {
   if (result != 1) {
-    throw Error(ErrorCode::invalid_input, "cannot load TLS file {}: {}", quote_text(file.native()),
+    throw Error(ErrorCode::invalid_input, "cannot load TLS file {}: {}", quote_text(file.string()),
                 exists(file) ? get_tls_error() : "no such file");
   }
 }

@@ -2,11 +2,11 @@
 
 #include <map>
 
+#include "platform/threads.h"
 #include "replication/model/retention_ticker.h"
 #include "replication/peer/latency_monitor.h"
 #include "replication/replica.h"
 #include "replication/voter/etcd_supervisor.h"
-#include "util/threads.h"
 
 namespace weir::replication {
 

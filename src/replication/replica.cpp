@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "platform/random.h"
 #include "replication/leader_tasks.h"
 #include "replication/log/appender.h"
 #include "replication/log/log_follower.h"

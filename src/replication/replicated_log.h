@@ -3,6 +3,7 @@
 
 #pragma once
 
+#include "platform/random.h"
 #include "replication/options/replica_options.h"
 #include "replication/state/command.h"
 

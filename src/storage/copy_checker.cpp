@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "platform/permissions.h"
 #include "storage/chunk_reader.h"
 #include "storage/duplicate_reader.h"
 #include "util/error.h"

@@ -8,6 +8,7 @@
 #include <map>
 #include <mutex>
 
+#include "platform/permissions.h"
 #include "storage/object_reader.h"
 #include "util/clock.h"
 

@@ -32,10 +32,4 @@ uint64_t compute_checksum(ByteView data, uint64_t seed = 0);
 // Returns the 32-byte SHA-256 digest of `data`.
 Bytes compute_sha256(ByteView data);
 
-// Returns `count` bytes from the cryptographic random generator.
-Bytes generate_random_bytes(size_t count);
-
-// Returns 64 bits from the same generator.
-uint64_t generate_nonce();
-
 }  // namespace weir

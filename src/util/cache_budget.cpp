@@ -1,7 +1,7 @@
 #include "util/cache_budget.h"
 
 #include <algorithm>
-#include <ctime>
+#include <chrono>
 
 namespace weir {
 namespace {
@@ -18,9 +18,7 @@ CacheBudget& CacheBudget::get_process_budget() {
 }
 
 uint64_t CacheBudget::read_use_time() {
-  timespec time{};
-  ::clock_gettime(CLOCK_MONOTONIC_COARSE, &time);
-  return (time.tv_sec * std::nano::den) + time.tv_nsec;
+  return std::chrono::steady_clock::now().time_since_epoch().count();
 }
 
 void CacheBudget::add_shard(Shard& shard) {

@@ -33,7 +33,7 @@ class CacheBudget {
   // It has no limit until one is set.
   static CacheBudget& get_process_budget();
 
-  // A cheap clock with a resolution of some milliseconds.
+  // The monotonic time, in units that only serve to order uses.
   static uint64_t read_use_time();
 
   void set_limit_bytes(uint64_t limit_bytes) { limit_bytes_ = limit_bytes; }

@@ -3,6 +3,7 @@
 #include "git/commit.h"
 #include "git/hasher.h"
 #include "git/tree.h"
+#include "platform/random.h"
 #include "util/text.h"
 
 namespace weir::bench {

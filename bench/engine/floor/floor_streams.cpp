@@ -12,8 +12,8 @@
 #include "bench/engine/target/source_repository.h"
 #include "bench/floor/stream_format.h"
 #include "git/delta.h"
+#include "platform/threads.h"
 #include "util/text.h"
-#include "util/threads.h"
 
 namespace weir::bench {
 namespace {
@@ -71,7 +71,7 @@ ChangesByPath list_changes(const SourceRepository& source, const std::string& ol
 class StreamWriter {
  public:
   StreamWriter(const SourceRepository& source, const Path& path)
-      : source_(source), file_(File::open(path, O_WRONLY | O_CREAT | O_TRUNC)) {}
+      : source_(source), file_(File::open(path, OpenMode::overwrite)) {}
 
   Encoder& begin_record(RecordKind kind) {
     encoder_.write_fixed(static_cast<uint8_t>(kind));

@@ -44,7 +44,7 @@ void check_free_space(const Plan& plan, uint64_t object_count, const Path& direc
   if (needed_bytes > free_bytes) {
     throw Error(ErrorCode::limit_exceeded,
                 "the repository needs up to {}, but {} has {} free; lower --size or --commits",
-                format_byte_count(needed_bytes), quote_text(directory.native()),
+                format_byte_count(needed_bytes), quote_text(directory.string()),
                 format_byte_count(free_bytes));
   }
 }
@@ -97,11 +97,10 @@ RefMap parse_packed_refs(git::HashAlgorithm algorithm, std::string_view text) {
 
 Json generate_repository(const Shape& shape, git::HashAlgorithm algorithm, const Path& directory) {
   if (std::filesystem::exists(directory)) {
-    throw Error(ErrorCode::conflict, "{} already exists", quote_text(directory.native()));
+    throw Error(ErrorCode::conflict, "{} already exists", quote_text(directory.string()));
   }
   const Clock::time_point start = Clock::now();
-  const Path parent =
-      std::filesystem::weakly_canonical(std::filesystem::absolute(directory / ".."));
+  const Path parent = weakly_canonical(absolute(directory / ".."));
   const TemporaryDirectory staging(parent);
   const Path repository = staging.get_path() / "repository";
   const Plan plan = plan_history(shape);
@@ -113,7 +112,7 @@ Json generate_repository(const Shape& shape, git::HashAlgorithm algorithm, const
   WrittenRepository written = write_objects(plan, algorithm, pack);
   write_file(repository / "packed-refs", written.packed_refs);
   pack.finish_pack();
-  rename_file(repository, directory);
+  publish_file(repository, directory);
   written.summary["wall_seconds"] = get_seconds_since(start);
   return written.summary;
 }

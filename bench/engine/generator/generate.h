@@ -4,7 +4,7 @@
 #include "bench/engine/measure/samples.h"
 #include "bench/engine/target/deployment.h"
 #include "git/object_id.h"
-#include "util/file.h"
+#include "platform/file.h"
 
 namespace weir::bench {
 

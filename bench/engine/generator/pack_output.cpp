@@ -1,12 +1,11 @@
 #include "bench/engine/generator/pack_output.h"
 
-#include <fcntl.h>
 #include <tbb/parallel_pipeline.h>
 
 #include <algorithm>
 
 #include "git/delta.h"
-#include "util/threads.h"
+#include "platform/threads.h"
 
 namespace weir::bench {
 namespace {
@@ -91,8 +90,8 @@ void PackFileOutput::append_run(const EntryRun& run) {
 void PackFileOutput::finish_pack() {
   const git::ObjectId checksum = writer_.finish();
   const std::string name = fmt::format("pack-{}", checksum);
-  rename_file(file_.get_path(), directory_ / (name + ".pack"));
-  File index_file = File::open(directory_ / (name + ".idx"), O_WRONLY | O_CREAT | O_EXCL);
+  publish_file(file_.get_path(), directory_ / (name + ".pack"));
+  File index_file = File::open(directory_ / (name + ".idx"), OpenMode::create_new);
   BufferedSink index_output(index_file);
   git::write_pack_index(index_output, entries_, checksum);
   index_output.flush();

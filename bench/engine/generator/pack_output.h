@@ -6,7 +6,7 @@
 
 #include "git/pack_index.h"
 #include "git/pack_stream.h"
-#include "util/file.h"
+#include "platform/file.h"
 
 namespace weir::bench {
 

@@ -4,10 +4,10 @@
 #include <random>
 
 #include "git/chunking/chunk.h"
+#include "platform/threads.h"
 #include "replication/model/repository_image.h"
 #include "storage/segment/entry_table.h"
 #include "util/codec.h"
-#include "util/threads.h"
 #include "wire/large_files.h"
 
 namespace weir::bench {

@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "bench/engine/clients/branch_pusher.h"
-#include "util/threads.h"
+#include "platform/threads.h"
 
 namespace weir::bench {
 

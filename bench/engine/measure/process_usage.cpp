@@ -20,7 +20,7 @@ using ChildrenByParent = std::multimap<pid_t, pid_t>;
 ChildrenByParent list_processes() {
   ChildrenByParent children;
   for (const auto& entry : std::filesystem::directory_iterator("/proc")) {
-    const std::optional<uint64_t> pid = parse_unsigned(entry.path().filename().native());
+    const std::optional<uint64_t> pid = parse_unsigned(entry.path().filename().string());
     std::string line;
     if (!pid || !std::getline(std::ifstream(entry.path() / "stat"), line)) {
       continue;

@@ -7,7 +7,7 @@
 #include <atomic>
 #include <vector>
 
-#include "util/threads.h"
+#include "platform/threads.h"
 
 namespace weir::bench {
 

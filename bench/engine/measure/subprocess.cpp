@@ -2,7 +2,7 @@
 
 #include <csignal>
 
-#include "util/child_process.h"
+#include "platform/child_process.h"
 #include "util/error.h"
 #include "util/text.h"
 

@@ -71,7 +71,7 @@ void Deployment::load_cluster_file(const Path& path) {
     }
   } catch (const Json::exception& error) {
     throw Error(ErrorCode::invalid_input, "{} is not a valid cluster file: {}",
-                quote_text(path.native()), escape_text(error.what()));
+                quote_text(path.string()), escape_text(error.what()));
   }
 }
 

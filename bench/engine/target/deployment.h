@@ -10,7 +10,7 @@
 #include "bench/engine/measure/samples.h"
 #include "git/object_id.h"
 #include "net/http_client.h"
-#include "util/file.h"
+#include "platform/file.h"
 
 namespace weir::bench {
 

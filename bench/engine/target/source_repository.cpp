@@ -29,7 +29,7 @@ std::vector<ListedFile> parse_listing(git::HashAlgorithm algorithm, const std::s
 }  // namespace
 
 SourceRepository::SourceRepository(const Path& directory)
-    : directory_(std::filesystem::absolute(directory)),
+    : directory_(absolute(directory)),
       objects_(directory_ / "objects",
                git::parse_hash_algorithm(run_git({"rev-parse", "--show-object-format"}))) {}
 

@@ -1,10 +1,9 @@
-#include <unistd.h>
 
-#include <csignal>
 
 #include "client/remote_helper/helper.h"
 #include "client/remote_helper/messages.h"
-#include "util/tbb_lifetime.h"
+#include "platform/process.h"
+#include "platform/tbb_lifetime.h"
 
 namespace weir::cli {
 namespace {
@@ -13,20 +12,14 @@ constexpr char kUsage[] =
     "Git runs git-remote-weir REMOTE URL in a workspace that 'weir clone' or 'weir adopt' has set "
     "up. It is not run directly.\n";
 
-[[noreturn]] void execute_stock_helper(const client::HelperTarget& target) {
-  ::execlp("git", "git", "remote-http", target.remote_name.c_str(), target.url.c_str(), nullptr);
-  throw_system_error("run", "git remote-http");
-}
-
 int run(const client::HelperTarget& target) {
   try {
     const std::unique_ptr<client::LocalRepository> repository =
         client::open_served_repository(target);
     if (!repository) {
-      execute_stock_helper(target);
+      replace_process({"git", "remote-http", target.remote_name, target.url});
     }
-    // A file size limit then fails the write, like a full disk, and does not kill the process.
-    std::signal(SIGXFSZ, SIG_IGN);
+    initialize_process();
     client::run_remote_helper(*repository, target);
     return EXIT_SUCCESS;
   } catch (const std::exception& exception) {

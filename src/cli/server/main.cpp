@@ -11,11 +11,11 @@
 #include "cli/server/init_cluster.h"
 #include "cli/server/recover.h"
 #include "cli/server/setup/administrator_token.h"
+#include "platform/memory_limit.h"
+#include "platform/stop_signal.h"
+#include "platform/tbb_lifetime.h"
 #include "server/node/late_mount_detector.h"
 #include "server/node/node.h"
-#include "util/memory_limit.h"
-#include "util/stop_signal.h"
-#include "util/tbb_lifetime.h"
 
 namespace weir::cli {
 namespace {

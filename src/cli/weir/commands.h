@@ -11,7 +11,7 @@
 #include <CLI/Formatter.hpp>
 
 #include "cli/weir/console.h"
-#include "util/file.h"
+#include "platform/file.h"
 
 namespace weir::cli {
 

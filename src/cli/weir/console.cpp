@@ -1,10 +1,9 @@
 #include "cli/weir/console.h"
 
-#include <unistd.h>
-
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "platform/process.h"
 #include "util/text.h"
 
 namespace weir::cli {
@@ -61,7 +60,7 @@ void print_json(const nlohmann::json& value, int indent_width) {
 
 ProgressBars& Console::get_progress() {
   if (!progress_) {
-    progress_.emplace(!is_quiet && ::isatty(STDERR_FILENO) == 1);
+    progress_.emplace(!is_quiet && is_standard_error_terminal());
   }
   return *progress_;
 }

@@ -1,15 +1,12 @@
-#include <fcntl.h>
 #include <fmt/ranges.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
-#include <unistd.h>
-
-#include <csignal>
 
 #include "cli/empty_values.h"
 #include "cli/weir/commands.h"
+#include "platform/process.h"
+#include "platform/tbb_lifetime.h"
 #include "util/suggestion.h"
-#include "util/tbb_lifetime.h"
 #include "util/text.h"
 
 namespace weir::cli {
@@ -102,15 +99,6 @@ std::string describe_parse_error(const CLI::App& app, const CLI::ParseError& err
                      suggest_name(words.front(), names), fmt::join(names, ", "));
 }
 
-// Otherwise a file of the repository gets the number of a closed stream, and then its output.
-void open_closed_standard_streams() {
-  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
-    if (::fcntl(descriptor, F_GETFD) < 0) {
-      ::open("/dev/null", O_RDWR);
-    }
-  }
-}
-
 int run(int argument_count, char** arguments) {
   Console console;
   CLI::App app("Weir: a Git client that fetches only the file contents that you need", "weir");
@@ -144,9 +132,7 @@ int run(int argument_count, char** arguments) {
 
 int main(int argument_count, char** arguments) {
   weir::keep_tbb_workers_until_exit();
-  weir::cli::open_closed_standard_streams();
-  // A file size limit then fails the write, like a full disk, and does not kill the process.
-  std::signal(SIGXFSZ, SIG_IGN);
+  weir::initialize_process();
   // The default is standard output, which carries results and the reports that the daemon parses.
   spdlog::set_default_logger(spdlog::stderr_logger_mt("weir"));
   return weir::cli::run(argument_count, arguments);

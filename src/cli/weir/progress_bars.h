@@ -6,7 +6,7 @@
 #include <optional>
 
 #include "client/transport/progress.h"
-#include "util/threads.h"
+#include "platform/threads.h"
 
 namespace weir::cli {
 

@@ -1,7 +1,5 @@
 #include "cli/weir/selection_options.h"
 
-#include <fcntl.h>
-
 #include "client/workspace/sparse/profiles.h"
 #include "util/text.h"
 
@@ -31,7 +29,7 @@ std::optional<client::Selection> SelectionOptions::read_selection() const {
   client::Selection selection = client::Selection::create_empty();
   selection.profile_names = profile_names_;
   if (sparse_file_) {
-    std::optional<File> file = File::open_if_exists(*sparse_file_, O_RDONLY);
+    std::optional<File> file = File::open_if_exists(*sparse_file_, OpenMode::read);
     if (!file) {
       throw Error(ErrorCode::not_found, "sparse file {} does not exist", quote_text(*sparse_file_));
     }

@@ -4,7 +4,7 @@
 
 #include "client/auth/netrc.h"
 #include "client/auth/token_variable.h"
-#include "util/environment.h"
+#include "platform/environment.h"
 #include "util/text.h"
 #include "wire/token.h"
 

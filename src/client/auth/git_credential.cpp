@@ -5,7 +5,7 @@
 #include <atomic>
 
 #include "net/http.h"
-#include "util/child_process.h"
+#include "platform/child_process.h"
 
 namespace weir::client {
 namespace {
@@ -21,7 +21,7 @@ ProcessResult run_git_credential(const Path& git_dir, const std::string& action,
     options.arguments.insert(options.arguments.begin(), {"timeout", "-s", "KILL", kHelperTimeout});
   }
   if (!git_dir.empty()) {
-    options.added_environment.push_back("GIT_DIR=" + git_dir.native());
+    options.added_environment.push_back("GIT_DIR=" + git_dir.string());
   }
   return run_process(std::move(options), input);
 }

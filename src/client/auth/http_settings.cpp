@@ -7,7 +7,7 @@
 #include "client/auth/git_authenticator.h"
 #include "client/auth/url_config.h"
 #include "net/curl_options.h"
-#include "util/environment.h"
+#include "platform/environment.h"
 #include "util/text.h"
 
 namespace weir::client {

@@ -7,7 +7,7 @@
 #include "client/auth/login_renewal.h"
 #include "client/auth/login_store.h"
 #include "client/auth/token_variable.h"
-#include "util/environment.h"
+#include "platform/environment.h"
 #include "util/text.h"
 
 namespace weir::client {

@@ -6,9 +6,9 @@
 #include <optional>
 
 #include "client/auth/stored_login.pb.h"
+#include "platform/file.h"
 #include "util/clock.h"
 #include "util/error.h"
-#include "util/file.h"
 
 namespace weir::client {
 

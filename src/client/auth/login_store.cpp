@@ -1,9 +1,7 @@
 #include "client/auth/login_store.h"
 
-#include <fcntl.h>
-
 #include "net/http.h"
-#include "util/environment.h"
+#include "platform/environment.h"
 #include "util/retry.h"
 #include "util/text.h"
 
@@ -11,7 +9,7 @@ namespace weir::client {
 namespace {
 
 constexpr char kLoginExtension[] = ".login";
-constexpr mode_t kPrivatePermissions = 0600;
+constexpr Permissions kPrivatePermissions = 0600;
 constexpr std::chrono::minutes kLockTimeout{2};
 constexpr Milliseconds kLockPollInterval{20};
 
@@ -54,7 +52,8 @@ std::vector<std::string> list_login_origins() {
 
 std::optional<LoginWriter> LoginWriter::try_open(const std::string& origin) {
   create_directories_durably(get_login_directory());
-  File lock = File::open(get_login_path(origin, ".lock"), O_RDWR | O_CREAT, kPrivatePermissions);
+  File lock = File::open(get_login_path(origin, ".lock"), OpenMode::read_write_or_create,
+                         kPrivatePermissions);
   if (!lock.try_lock()) {
     return std::nullopt;
   }

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "client/auth/stored_login.pb.h"
-#include "util/file.h"
+#include "platform/file.h"
 
 namespace weir::client {
 

@@ -5,7 +5,7 @@
 
 #include <mutex>
 
-#include "util/environment.h"
+#include "platform/environment.h"
 #include "util/text.h"
 
 namespace weir::client {

@@ -5,8 +5,8 @@
 #include <algorithm>
 
 #include "net/http.h"
-#include "util/child_process.h"
-#include "util/environment.h"
+#include "platform/child_process.h"
+#include "platform/environment.h"
 #include "util/text.h"
 #include "wire/token.h"
 

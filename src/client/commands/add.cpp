@@ -2,7 +2,6 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
-#include <fcntl.h>
 
 #include <algorithm>
 
@@ -10,9 +9,10 @@
 #include "client/store/git_command.h"
 #include "client/store/lock_file.h"
 #include "client/store/paths.h"
-#include "client/workspace/checkout/deferred_signals.h"
 #include "client/workspace/files/file_comparison.h"
 #include "git/chunking/chunk.h"
+#include "platform/deferred_signals.h"
+#include "platform/file_status.h"
 #include "util/algorithm.h"
 #include "util/clock.h"
 #include "util/retry.h"
@@ -72,7 +72,7 @@ void invalidate_cache_tree(CacheTree& root, std::string_view path) {
 // Whether an entry for `path` replaces at most a plain file's entry with no flag that Git uses.
 bool is_plain_update(const EncodedIndex& index, std::string_view path) {
   if (const IndexRecord* old = index.find(path)) {
-    return S_ISREG(old->get_mode()) && !old->is_unmerged() && !old->skips_worktree() &&
+    return old->is_regular_file() && !old->is_unmerged() && !old->skips_worktree() &&
            !old->is_assumed_unchanged();
   }
   for (auto prefix = get_parent_prefix(path); !prefix.empty(); prefix = get_parent_prefix(prefix)) {
@@ -85,9 +85,10 @@ bool is_plain_update(const EncodedIndex& index, std::string_view path) {
 
 // Git compares times in whole seconds. If the file is read in a later second than its last change,
 // any further edit changes its times, so the index may hold them and Git need not hash the file.
-bool wait_for_reliable_status(const struct stat& status) {
+bool wait_for_reliable_status(const FileStatus& status) {
   const auto is_reliable = [&] {
-    return std::max(status.st_mtime, status.st_ctime) < ::time(nullptr);
+    return std::max(status.modification_time, status.change_time).seconds <
+           get_current_file_time().seconds;
   };
   return poll_until(is_reliable, Milliseconds(1100), Milliseconds(10));
 }
@@ -102,19 +103,18 @@ class LargeFileStager {
     const EncodedIndex index = read_index();
     const Attributes attributes = tree_.get_checkin_attributes(index);
     for (const std::string& path : paths) {
-      const std::optional<struct stat> status = tree_.root.get_status_below(path);
+      const std::optional<FileStatus> status = tree_.root.get_status_below(path);
       const std::optional<File> file =
           status && is_large_file(*status) && is_plain_update(index, path)
-              ? tree_.root.open_file(path.c_str(), O_RDONLY)
+              ? tree_.root.open_file(path.c_str(), OpenMode::read)
               : std::nullopt;
       if (file && is_stored_unconverted(*file, attributes.get_conversion(path)) &&
           wait_for_reliable_status(*status)) {
         // If the file changes meanwhile, the stat data tells Git to read it again.
-        entries_.push_back(
-            {.path = path,
-             .id = import_large_blob(tree_.objects, *file, status->st_size, progress_),
-             .mode = choose_mode(index.find(path), *status),
-             .stat = StatData::from_status(*status)});
+        entries_.push_back({.path = path,
+                            .id = import_large_blob(tree_.objects, *file, status->size, progress_),
+                            .mode = choose_mode(index.find(path), *status),
+                            .stat = StatData::from_status(*status)});
       }
     }
   }
@@ -145,18 +145,17 @@ class LargeFileStager {
   }
 
  private:
-  static bool is_large_file(const struct stat& status) {
-    return S_ISREG(status.st_mode) &&
-           static_cast<uint64_t>(status.st_size) > git::kMaxUnchunkedBlobBytes;
+  static bool is_large_file(const FileStatus& status) {
+    return status.is_regular_file() && status.size > git::kMaxUnchunkedBlobBytes;
   }
 
   EncodedIndex read_index() const {
     return EncodedIndex::read(repository_.get_index_path(), repository_.get_algorithm());
   }
 
-  uint32_t choose_mode(const IndexRecord* old, const struct stat& status) const {
+  uint32_t choose_mode(const IndexRecord* old, const FileStatus& status) const {
     if (tree_.trusts_executable_bit) {
-      return (status.st_mode & S_IXUSR) != 0 ? git::kModeExecutable : git::kModeFile;
+      return status.is_executable() ? git::kModeExecutable : git::kModeFile;
     }
     return old != nullptr ? old->get_mode() : git::kModeFile;
   }

@@ -1,7 +1,5 @@
 #include "client/commands/after_checkout.h"
 
-#include <sys/file.h>
-
 #include "client/commands/clone_builder.h"
 #include "client/commands/maintenance.h"
 #include "client/host_store/host_store.h"
@@ -106,7 +104,7 @@ void finish_clone(const LocalRepository& repository, std::optional<bool> recurse
     run_post_checkout(repository, std::nullopt, *commit);
   }
   if (populates_submodules) {
-    const File workspace_lock = lock_directory(directory.git_dir, LOCK_EX);
+    const File workspace_lock = lock_directory(directory.git_dir, LockMode::exclusive);
     remove_abandoned_git_locks(directory);  // Of a killed run of this clone.
     update_config(directory, {{"submodule.active", {"."}}});
     const SparseState sparse = read_sparse_state(repository).value_or(SparseState());

@@ -7,6 +7,7 @@
 #include "client/workspace/files/untracked_files.h"
 #include "client/workspace/history/replacements.h"
 #include "client/workspace/index/directory_listing.h"
+#include "platform/file_status.h"
 #include "util/path_text.h"
 #include "util/text.h"
 
@@ -54,8 +55,8 @@ class DifferenceList {
         add_submodule(work_tree / record.get_path(), record.get_id(), progress,
                       fmt::format("{}{}/", prefix, record.get_path()));
       } else if (record.is_sparse_directory() &&
-                 is_directory(
-                     symlink_status(work_tree / strip_trailing_slash(record.get_path())))) {
+                 get_entry_type(work_tree / strip_trailing_slash(record.get_path())) ==
+                     FileType::directory) {
         // find_local_changes() has fetched the tree.
         const Bytes tree = repository.get_objects().read(record.get_id(), git::ObjectType::tree);
         std::pmr::monotonic_buffer_resource memory;
@@ -68,7 +69,7 @@ class DifferenceList {
 
   void add_submodule(const Path& path, const git::ObjectId& commit, Progress& progress,
                      const std::string& prefix) {
-    if (!is_directory(std::filesystem::symlink_status(path)) || is_empty(path)) {
+    if (get_entry_type(path) != FileType::directory || std::filesystem::is_empty(path)) {
       return;
     }
     if (!exists(path / ".git")) {

@@ -1,8 +1,6 @@
 #include "client/commands/clone.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <fcntl.h>
-#include <unistd.h>
 
 #include <algorithm>
 
@@ -12,6 +10,8 @@
 #include "client/location/mount_table.h"
 #include "client/location/virtual_workspace.h"
 #include "client/store/staged_file.h"
+#include "platform/file_status.h"
+#include "platform/file_system.h"
 #include "util/text.h"
 
 namespace weir::client {
@@ -22,21 +22,20 @@ namespace fs = std::filesystem;
 constexpr std::string_view kStagingName = ".weir-clone";
 constexpr uint64_t kMinResumedBytes = 16 * kMebibyte;
 
-void remove_tree(const Path& path) {
-  std::error_code ignored;
-  fs::remove_all(path, ignored);
-}
-
 void remove_entries(const Path& directory) {
-  std::ranges::for_each(list_directory(directory), remove_tree);
+  std::ranges::for_each(list_directory(directory), try_remove_tree);
 }
 
 // Creates the directory if needed. Closing the result releases the lock.
 File lock_staging_directory(const Path& path) {
   create_directories_durably(path);
-  File lock = File::open(path, O_RDONLY | O_DIRECTORY | O_NOFOLLOW);
+  if (get_entry_type(path) != FileType::directory) {
+    throw Error(ErrorCode::io_failure, "{} is a link, and not a directory",
+                quote_text(path.string()));
+  }
+  File lock = File::open(path, OpenMode::directory_lock);
   if (!lock.try_lock()) {
-    throw Error(ErrorCode::conflict, "another clone is using {}", quote_text(path.native()));
+    throw Error(ErrorCode::conflict, "another clone is using {}", quote_text(path.string()));
   }
   return lock;
 }
@@ -71,7 +70,7 @@ void run_or_discard(const Path& work_tree, Progress& progress, absl::FunctionRef
     if (is_transient && measure_directory(work_tree / ".git" / "objects") >= kMinResumedBytes) {
       std::move(discard_on_failure).Cancel();
       progress.warn(fmt::format("keeping {}, so that the same command can resume",
-                                quote_text(work_tree.native())));
+                                quote_text(work_tree.string())));
     }
     throw;
   }
@@ -80,7 +79,7 @@ void run_or_discard(const Path& work_tree, Progress& progress, absl::FunctionRef
 
 void clone_beside(CloneBuilder& builder, const Path& destination, const CloneOptions& options,
                   Progress& progress) {
-  const std::string name = encode_hex(compute_sha256(destination.filename().native()).substr(0, 8));
+  const std::string name = encode_hex(compute_sha256(destination.filename().string()).substr(0, 8));
   const Path staging = destination.parent_path() / fmt::format("{}-{}", kStagingName, name);
   const File lock = lock_staging_directory(staging);
   const auto build = [&] {
@@ -90,9 +89,9 @@ void clone_beside(CloneBuilder& builder, const Path& destination, const CloneOpt
       builder.create_repository(staging);
     }
     builder.populate(staging, WorkTreeKind::staging);
-    rename_file(staging, destination);
+    publish_file(staging, destination);
   };
-  run_or_discard(staging, progress, build, [&] { remove_tree(staging); });
+  run_or_discard(staging, progress, build, [&] { try_remove_tree(staging); });
   sync_directory(destination.parent_path());
 }
 
@@ -102,17 +101,17 @@ void clone_inside(CloneBuilder& builder, const Path& destination, Progress& prog
   const auto build = [&] {
     remove_entries(staging);
     builder.create_repository(staging);
-    rename_file(staging / ".git", destination / ".git");
-    remove_tree(staging);
+    publish_file(staging / ".git", destination / ".git");
+    try_remove_tree(staging);
     sync_directory(destination);
     builder.populate(destination, WorkTreeKind::destination);
   };
   // The user may have put files here meanwhile, so only the repository is discarded, and only while
   // nothing is checked out.
   run_or_discard(destination, progress, build, [&] {
-    remove_tree(staging);
+    try_remove_tree(staging);
     if (list_directory(destination) == std::vector{destination / ".git"}) {
-      remove_tree(destination / ".git");
+      try_remove_tree(destination / ".git");
     }
   });
 }
@@ -123,17 +122,17 @@ CloneResult clone(const CloneOptions& options, Progress& progress) {
   if (auto result = options.is_virtual ? resume_virtual_clone(options, progress) : std::nullopt) {
     return std::move(*result);
   }
-  Path destination = fs::weakly_canonical(fs::absolute(options.destination));
+  Path destination = weakly_canonical(absolute(options.destination));
   if (!destination.has_filename()) {
     destination = destination.parent_path();
   }
   // A mount would hide the files of a real checkout.
   const bool is_unfinished = holds_unfinished_clone(destination / ".git", options) &&
                              !(options.is_virtual && fs::exists(destination / ".git/index"));
-  const bool exists = fs::exists(fs::symlink_status(destination));
+  const bool exists = get_entry_type(destination) != FileType::absent;
   if (exists && !is_unfinished && !is_unused_directory(destination)) {
     throw Error(ErrorCode::conflict, "{} already exists and is not an empty directory",
-                quote_text(options.destination.native()));
+                quote_text(options.destination.string()));
   }
   if (options.is_virtual) {
     check_fuse_available();
@@ -141,20 +140,20 @@ CloneResult clone(const CloneOptions& options, Progress& progress) {
   const Config user_config = Config::load_global();
   CloneBuilder builder(options, user_config, progress);
   if (is_unfinished) {
-    remove_tree(destination / kStagingName);
-    remove_tree(destination / ".git" / kVirtualStateDirectory);
+    try_remove_tree(destination / kStagingName);
+    try_remove_tree(destination / ".git" / kVirtualStateDirectory);
     builder.populate(destination, WorkTreeKind::destination);
   } else if (exists) {
     clone_inside(builder, destination, progress);
   } else if (!user_config.list("includeif.gitdir").empty()) {
-    const absl::Cleanup remove_if_empty = [&] { ::rmdir(destination.c_str()); };
+    const absl::Cleanup remove_if_empty = [&] { try_remove_empty_directory(destination); };
     clone_inside(builder, destination, progress);
   } else {
     clone_beside(builder, destination, options, progress);
   }
   if (options.is_virtual) {
     CloneResult result = builder.get_result();
-    absl::Cleanup remove_if_new = [&] { ::rmdir(exists ? "" : destination.c_str()); };
+    absl::Cleanup remove_if_new = [&] { try_remove_empty_directory(exists ? "" : destination); };
     mount_new_clone(destination, options, progress, result);
     std::move(remove_if_new).Cancel();
     finish_clone(LocalRepository(GitDirectory::open(destination)), options.recurses_submodules,

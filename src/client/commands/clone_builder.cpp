@@ -18,6 +18,7 @@
 #include "client/workspace/history/tracking.h"
 #include "git/filter.h"
 #include "git/ref_name.h"
+#include "platform/file_system.h"
 #include "util/text.h"
 
 namespace weir::client {
@@ -187,7 +188,7 @@ void CloneBuilder::check_head_not_switched(LocalRepository& repository,
        (!branch_ && head.commit != peel_to_commit(repository, fetcher, *target_)))) {
     throw Error(ErrorCode::conflict,
                 "{} already exists, and has another revision checked out; run 'weir sync' in it",
-                quote_text(options_.destination.native()));
+                quote_text(options_.destination.string()));
   }
 }
 
@@ -317,7 +318,7 @@ void check_clone_mountable(const GitDirectory& directory) {
       exists(directory.git_dir / kUnfinishedMarker) && is_virtual_workspace(directory)) {
     throw Error(ErrorCode::corruption,
                 "the clone was interrupted; repeat that 'weir clone', or delete {} and clone again",
-                quote_text(directory.work_tree.native()));
+                quote_text(directory.work_tree.string()));
   }
 }
 

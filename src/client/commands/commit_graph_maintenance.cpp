@@ -1,13 +1,12 @@
 #include "client/commands/commit_graph_maintenance.h"
 
-#include <fcntl.h>
-
 #include <algorithm>
 #include <array>
 
 #include "client/store/commit_graph_reader.h"
 #include "client/store/git_command.h"
 #include "client/store/staged_file.h"
+#include "platform/file_system.h"
 
 namespace weir::client {
 namespace {
@@ -57,7 +56,7 @@ void write_commit_graph(const LocalRepository& repository, std::vector<std::stri
   options.insert(options.begin(), {"commit-graph", "write", "--no-progress"});
   // Git would otherwise read a .gitmodules that has_ignored_submodule() does not.
   run_git(repository.get_directory(),
-          {std::move(options), input, {"GIT_INDEX_FILE=" + (directory / "absent-index").native()}});
+          {std::move(options), input, {"GIT_INDEX_FILE=" + (directory / "absent-index").string()}});
 }
 
 std::optional<CommitGraphSummary> find_graph_summary(const LocalRepository& repository) {
@@ -68,7 +67,8 @@ std::optional<CommitGraphSummary> find_graph_summary(const LocalRepository& repo
 
 File open_commit_graph_lock(const GitDirectory& directory) {
   create_directories_durably(directory.get_weir_directory());
-  return File::open(directory.get_weir_directory() / "commit-graph-runs", O_RDWR | O_CREAT);
+  return File::open(directory.get_weir_directory() / "commit-graph-runs",
+                    OpenMode::read_write_or_create);
 }
 
 // Git adds a layer, with filters if the graph has them, and merges layers of similar size.

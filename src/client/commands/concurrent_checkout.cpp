@@ -5,7 +5,8 @@
 #include "client/store/staged_file.h"
 #include "git/commit.h"
 #include "git/hasher.h"
-#include "util/threads.h"
+#include "platform/file_system.h"
+#include "platform/threads.h"
 
 namespace weir::client {
 namespace {
@@ -140,10 +141,10 @@ void discard_concurrent_checkout(const LocalRepository& repository) {
   const GitDirectory& directory = repository.get_directory();
   for (const Path& path : list_directory(directory.work_tree)) {
     if (path.filename() != ".git") {
-      std::filesystem::remove_all(path);
+      remove_tree(path);
     }
   }
-  std::filesystem::remove(repository.get_index_path());
+  remove_file(repository.get_index_path());
 }
 
 }  // namespace weir::client

@@ -6,9 +6,6 @@
 
 #include "client/commands/evict.h"
 
-#include <sys/file.h>
-#include <sys/stat.h>
-
 #include <algorithm>
 #include <map>
 #include <ranges>
@@ -28,6 +25,8 @@
 #include "client/workspace/history/revision.h"
 #include "client/workspace/index/index.h"
 #include "git/object_walk.h"
+#include "platform/file_status.h"
+#include "platform/file_system.h"
 #include "util/retry.h"
 #include "util/text.h"
 #include "wire/large_files.h"
@@ -162,7 +161,7 @@ void check_not_borrowed(const GitDirectory& directory) {
     throw Error(ErrorCode::conflict,
                 "the repository {} borrows this workspace's objects, and eviction would damage "
                 "it; run 'git repack -a -d' there, and then delete its objects/info/alternates",
-                quote_text(borrower->native()));
+                quote_text(borrower->string()));
   }
 }
 
@@ -177,11 +176,10 @@ Path get_small_blob_mark_path(const GitDirectory& directory) {
 
 // A mount's index may be a link, which is not followed.
 auto read_index_times(const GitDirectory& directory) {
-  std::map<Path, std::tuple<ino_t, time_t, int64_t>> times;
+  std::map<Path, std::pair<uint64_t, FileTime>> times;
   for (const Path& git_directory : list_worktree_directories(directory)) {
-    struct stat status{};
-    ::lstat((git_directory / "index").c_str(), &status);
-    times[git_directory] = {status.st_ino, status.st_ctim.tv_sec, status.st_ctim.tv_nsec};
+    const FileStatus status = try_get_entry_status(git_directory / "index").value_or(FileStatus());
+    times[git_directory] = {status.id.inode, status.change_time};
   }
   return times;
 }
@@ -229,7 +227,8 @@ class Eviction {
   std::optional<File> lock_workspace() const {
     return options_.holds_workspace_lock
                ? std::nullopt
-               : std::optional(lock_directory(repository_.get_directory().git_dir, LOCK_EX));
+               : std::optional(
+                     lock_directory(repository_.get_directory().git_dir, LockMode::exclusive));
   }
 
   // A sync there relies on stored blobs before it writes its intent log. The wait has a timeout,
@@ -246,7 +245,7 @@ class Eviction {
                       kWorktreeLockTimeout, kWorktreeLockPollInterval)) {
         throw Error(ErrorCode::conflict,
                     "a weir command is running in the worktree of {}; repeat this after it ends",
-                    quote_text(worktree.git_dir.native()));
+                    quote_text(worktree.git_dir.string()));
       }
       locks.push_back(std::move(*lock));
     }

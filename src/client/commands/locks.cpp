@@ -2,7 +2,6 @@
 
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/str_split.h>
-#include <unistd.h>
 
 #include <future>
 #include <set>
@@ -22,6 +21,9 @@
 #include "git/object_walk.h"
 #include "git/patterns.h"
 #include "git/tree_diff.h"
+#include "platform/file_status.h"
+#include "platform/process.h"
+#include "platform/random.h"
 #include "util/algorithm.h"
 #include "util/retry.h"
 #include "util/schema.h"
@@ -92,9 +94,7 @@ std::vector<git::ObjectId> list_bases(LocalRepository& repository) {
 
 // `file_id` is that of the Git directory.
 uint64_t compute_workspace_id(const std::string& file_id) {
-  std::array<char, HOST_NAME_MAX + 1> host_name{};
-  ::gethostname(host_name.data(), HOST_NAME_MAX);
-  return compute_checksum(file_id, compute_checksum(host_name.data()));
+  return compute_checksum(file_id, compute_checksum(get_host_name()));
 }
 
 uint64_t get_workspace_id(const LocalRepository& repository) {
@@ -259,7 +259,7 @@ void add_edits_in_workspace(const Path& work_tree, Progress& progress,
     progress.warn(
         fmt::format("another weir command is running in the workspace {}; checking it for edits in "
                     "its current state",
-                    quote_text(work_tree.native())));
+                    quote_text(work_tree.string())));
   }
   LocalRepository repository(directory);
   ObjectFetcher fetcher(repository, progress);
@@ -298,7 +298,7 @@ void wait_for_mount(const Path& work_tree, Progress& progress) {
     progress.warn(
         fmt::format("waiting for the mount at {}, which took a lock and does not answer; "
                     "'weir unlock --force' does not check it for edits",
-                    quote_text(work_tree.native())));
+                    quote_text(work_tree.string())));
   }
   probe.get();
 }
@@ -320,7 +320,7 @@ std::map<std::string, std::string> find_edits_in_other_workspaces(
     progress.warn(
         fmt::format("cannot find the workspace that was at {} to check it for edits; if you moved "
                     "it, run 'weir fetch' in it, or its pins expire",
-                    quote_text(work_tree.native())));
+                    quote_text(work_tree.string())));
   };
   // An unlock from elsewhere is the remedy for a damaged workspace, so errors are only warnings.
   std::vector<RegisteredWorkspace> workspaces;
@@ -337,7 +337,7 @@ std::map<std::string, std::string> find_edits_in_other_workspaces(
     if (entry == paths_by_workspace.end()) {
       continue;
     }
-    const std::string name = quote_text(workspace.work_tree.native());
+    const std::string name = quote_text(workspace.work_tree.string());
     std::map<std::string, std::string> edits;
     const auto add_locations = [&] {
       add_edits_in_workspace(workspace.work_tree, progress, entry->second, destinations, edits);
@@ -461,7 +461,7 @@ class FileFinder {
   }
 
   bool has_path(const std::string& path) const {
-    return exists(symlink_status(repository_.get_directory().work_tree / path)) ||
+    return get_entry_type(repository_.get_directory().work_tree / path) != FileType::absent ||
            (tree_ && git::find_path(objects_, *tree_, path));
   }
 
@@ -472,17 +472,17 @@ class FileFinder {
          prefix = get_parent_prefix(prefix)) {
       const std::string directory(strip_trailing_slash(prefix));
       const Path disk_path = repository_.get_directory().work_tree / directory;
-      const std::filesystem::file_status status = symlink_status(disk_path);
+      const FileType type = get_entry_type(disk_path);
       const auto entry = tree_ ? git::find_path(objects_, *tree_, directory) : std::nullopt;
       const uint32_t mode = entry ? entry->mode : 0;
-      if (is_symlink(status) || (mode == git::kModeSymlink && !is_directory(status))) {
+      if (type == FileType::link || (mode == git::kModeSymlink && type != FileType::directory)) {
         throw Error(
             ErrorCode::invalid_input,
             "nothing was locked: {} is below the symbolic link {}; pass the file's own path",
             quote_text(path), quote_text(directory));
       }
       if (mode == git::kModeGitlink ||
-          (mode != git::kModeTree && is_directory(status) && exists(disk_path / ".git"))) {
+          (mode != git::kModeTree && type == FileType::directory && exists(disk_path / ".git"))) {
         throw Error(ErrorCode::invalid_input,
                     "nothing was locked: {} belongs to the repository at {}; run 'weir lock' there",
                     quote_text(path), quote_text(directory));

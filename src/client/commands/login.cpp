@@ -7,7 +7,7 @@
 #include "client/auth/token_variable.h"
 #include "client/store/remote_url.h"
 #include "net/openid_discovery.h"
-#include "util/environment.h"
+#include "platform/environment.h"
 
 namespace weir::client {
 namespace {

@@ -1,9 +1,6 @@
 #include "client/commands/maintenance.h"
 
 #include <absl/strings/str_split.h>
-#include <fcntl.h>
-#include <sys/resource.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <thread>
@@ -14,14 +11,15 @@
 #include "client/daemon/daemon_client.h"
 #include "client/fetch/remote_nodes.h"
 #include "client/host_store/host_store.h"
-#include "client/location/pinned_directory.h"
 #include "client/promises/survey.h"
 #include "client/store/promisor_objects.h"
 #include "client/store/staged_file.h"
 #include "client/virtual/state/layout.h"
 #include "client/workspace/history/tracking.h"
 #include "git/filter.h"
-#include "util/child_process.h"
+#include "platform/child_process.h"
+#include "platform/pinned_directory.h"
+#include "platform/process.h"
 #include "util/text.h"
 
 namespace weir::client {
@@ -35,7 +33,6 @@ constexpr uint64_t kMinBlobGrowthBytes = 16 * kMebibyte;
 constexpr std::chrono::hours kPathFilterRetryInterval{1};
 // A job's container may end with its last command, and kill every detached process.
 constexpr uint64_t kMaxUnfinishedRunCount = 2;
-constexpr int kNiceness = 10;
 // A script may delete the workspace right after its last command. A new file would make that fail.
 constexpr std::chrono::seconds kStartDelay{5};
 
@@ -225,8 +222,8 @@ void start_detached_process(const LocalRepository& repository, const File& runs,
                             const char* command) {
   const GitDirectory& directory = repository.get_directory();
   directory.check_not_moved();
-  const File log = File::open(directory.get_weir_directory() / "maintenance.log",
-                              O_WRONLY | O_CREAT | O_TRUNC | O_APPEND);
+  const File log = File::open(directory.get_weir_directory() / "maintenance.log", OpenMode::append);
+  log.truncate(0);
   runs.truncate(runs.get_size() + 1);
   const std::string token_binding =
       format_token_binding(list_token_origins(directory, repository.get_config()));
@@ -242,10 +239,7 @@ void start_detached_process(const LocalRepository& repository, const File& runs,
 
 // The part of a process of start_detached_process().
 void run_detached(absl::FunctionRef<void(LocalRepository&)> task) {
-  if (::daemon(/*nochdir=*/1, /*noclose=*/1) != 0) {
-    throw_system_error("detach", "the maintenance process");
-  }
-  ::setpriority(PRIO_PROCESS, 0, kNiceness);
+  continue_in_background();
   std::this_thread::sleep_for(kStartDelay);
   const PinnedDirectory git_directory(".");
   GitDirectory directory = GitDirectory::open_without_work_tree(git_directory.get_path());
@@ -270,8 +264,8 @@ void run_due_maintenance(LocalRepository& repository, ObjectFetcher& fetcher) {
     const GitDirectory& directory = repository.get_directory();
     create_directories_durably(directory.get_weir_directory());
     // Its size is the number of detached processes since the last one that has finished.
-    const File runs =
-        File::open(directory.get_weir_directory() / "maintenance-runs", O_RDWR | O_CREAT);
+    const File runs = File::open(directory.get_weir_directory() / "maintenance-runs",
+                                 OpenMode::read_write_or_create);
     if (!runs.try_lock()) {
       return;
     }
@@ -293,7 +287,7 @@ void run_detached_maintenance(Progress& progress) {
     Maintenance maintenance(repository, fetcher);
     maintenance.run_tasks(maintenance.find_due_tasks(), /*holds_workspace_lock=*/false);
   });
-  std::ignore = ::ftruncate(STDIN_FILENO, 0);
+  open_standard_input().truncate(0);
 }
 
 void start_due_path_filters(const LocalRepository& repository, Progress& progress) {

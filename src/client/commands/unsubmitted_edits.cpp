@@ -110,7 +110,7 @@ void add_unsubmitted_edits(LocalRepository& repository, ObjectFetcher& fetcher,
   visit_uncommitted_edits(
       repository, fetcher, paths, [&](const std::string& path, const Path& root) {
         locations.emplace(
-            path, root.empty() ? "uncommitted" : "uncommitted in " + quote_text(root.native()));
+            path, root.empty() ? "uncommitted" : "uncommitted in " + quote_text(root.string()));
       });
   locations.merge(find_uncovered_work(repository, [&](const auto& tips) {
     return find_committed_edits(repository, fetcher, paths, destinations, tips);

@@ -180,7 +180,7 @@ class ObjectVerifier {
     const size_t body_size = data.size() - git::get_hash_size(objects_.get_algorithm());
     if (git::hash_bytes(objects_.get_algorithm(), data.substr(0, body_size)).get_bytes() !=
         data.substr(body_size)) {
-      problems_.push_back(fmt::format("{} does not match its checksum", quote_text(path.native())));
+      problems_.push_back(fmt::format("{} does not match its checksum", quote_text(path.string())));
     }
   }
 

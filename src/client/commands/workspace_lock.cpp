@@ -1,15 +1,11 @@
 #include "client/commands/workspace_lock.h"
 
-#include <fcntl.h>
-#include <sys/file.h>
-#include <unistd.h>
-
 #include "client/commands/open_working_tree.h"
 #include "client/remote_helper/setup.h"
 #include "client/store/config_backup.h"
 #include "client/store/lock_file.h"
 #include "client/store/pack_writer.h"
-#include "util/process_info.h"
+#include "platform/process.h"
 #include "util/retry.h"
 #include "util/text.h"
 
@@ -25,9 +21,9 @@ constexpr Milliseconds kPollInterval{2};
 // The lock is on the directory itself, so taking it needs no free disk space.
 WorkspaceLock::WorkspaceLock(LocalRepository& repository, ObjectFetcher& fetcher,
                              LockPurpose purpose)
-    : file_(File::open(repository.get_directory().git_dir, O_RDONLY | O_DIRECTORY)) {
+    : file_(File::open(repository.get_directory().git_dir, OpenMode::directory_lock)) {
   if (!file_.try_lock()) {
-    if (is_locked_by_ancestor(file_, "self")) {
+    if (is_locked_by_ancestor(file_)) {
       if (purpose == LockPurpose::inspect) {
         return;
       }
@@ -38,9 +34,7 @@ WorkspaceLock::WorkspaceLock(LocalRepository& repository, ObjectFetcher& fetcher
     if (!poll_until([&] { return file_.try_lock(); }, kSilentWaitTime, kPollInterval)) {
       fetcher.get_progress().warn("waiting for another weir command in this workspace");
     }
-    if (TEMP_FAILURE_RETRY(::flock(file_.get_descriptor(), LOCK_EX)) != 0) {
-      throw_system_error("lock", quote_text(file_.get_path().native()));
-    }
+    file_.lock();
     repository.get_objects().refresh();
     repository.reload_config();
   }
@@ -62,7 +56,7 @@ WorkspaceLock::WorkspaceLock(LocalRepository& repository, ObjectFetcher& fetcher
 }
 
 std::optional<File> try_lock_workspace(const GitDirectory& directory) {
-  File file = File::open(directory.git_dir, O_RDONLY | O_DIRECTORY);
+  File file = File::open(directory.git_dir, OpenMode::directory_lock);
   return file.try_lock() ? std::optional(std::move(file)) : std::nullopt;
 }
 

@@ -9,7 +9,8 @@
 #include <nlohmann/json.hpp>
 
 #include "client/daemon/daemon_client.h"
-#include "util/stop_signal.h"
+#include "platform/linux/system_call.h"
+#include "platform/stop_signal.h"
 
 namespace weir::client {
 namespace {
@@ -28,7 +29,7 @@ Bytes format_status(const DaemonServices& services) {
 
 void run_daemon(bool detaches, absl::FunctionRef<DaemonServices(LocalServer&)> create_services) {
   create_daemon_directory();
-  const File lock = File::open(get_daemon_directory(), O_RDONLY | O_DIRECTORY);
+  const File lock = open_with_flags(get_daemon_directory(), O_RDONLY | O_DIRECTORY);
   if (!lock.try_lock()) {
     return;
   }

@@ -11,9 +11,12 @@
 #include "client/daemon/local_socket.h"
 #include "client/location/workspace_id.h"
 #include "client/store/staged_file.h"
-#include "util/child_process.h"
+#include "platform/child_process.h"
+#include "platform/environment.h"
+#include "platform/file_system.h"
+#include "platform/linux/system_call.h"
+#include "platform/process.h"
 #include "util/clock.h"
-#include "util/environment.h"
 #include "util/error.h"
 #include "util/retry.h"
 #include "util/text.h"
@@ -30,7 +33,7 @@ constexpr std::string_view kGroupInfix = "-group-";
 Path get_default_daemon_directory() {
   struct stat mount_namespace{};
   ::stat("/proc/self/ns/mnt", &mount_namespace);
-  return fmt::format("{}-{}", get_host_state_path("daemon").native(), mount_namespace.st_ino);
+  return fmt::format("{}-{}", get_host_state_path("daemon").string(), mount_namespace.st_ino);
 }
 
 bool stop_daemon_in(const Path& directory_path) {
@@ -41,7 +44,7 @@ bool stop_daemon_in(const Path& directory_path) {
   } catch (const Disconnection&) {  // NOLINT(bugprone-empty-catch): it was ending anyway.
   }
   // A daemon that another command starts right after must not be waited for without end.
-  const File directory = File::open(directory_path, O_RDONLY | O_DIRECTORY);
+  const File directory = open_with_flags(directory_path, O_RDONLY | O_DIRECTORY);
   poll_until([&] { return directory.try_lock(); }, kStartTimeout, Milliseconds(5));
   return true;
 }
@@ -49,8 +52,8 @@ bool stop_daemon_in(const Path& directory_path) {
 void start_daemon() {
   create_daemon_directory();
   std::filesystem::permissions(get_daemon_directory(), std::filesystem::perms::owner_all);
-  const File input = File::open("/dev/null", O_RDONLY);
-  const File log = File::open(get_daemon_log_path(), O_WRONLY | O_CREAT | O_APPEND);
+  const File input = File::open("/dev/null", OpenMode::read);
+  const File log = File::open(get_daemon_log_path(), OpenMode::append);
   if (log.get_size() > kMaxLogBytes) {
     log.truncate(0);
   }
@@ -62,7 +65,7 @@ void start_daemon() {
                         .error_descriptor = log.get_descriptor()});
   if (process.wait_for_exit().code != 0) {
     throw Error(ErrorCode::io_failure, "cannot start the Weir daemon; {} has the cause",
-                quote_text(log.get_path().native()));
+                quote_text(log.get_path().string()));
   }
 }
 
@@ -102,7 +105,7 @@ Path get_daemon_log_path() {
 }
 
 Path get_weir_program_path() {
-  return std::filesystem::read_symlink("/proc/self/exe").parent_path() / "weir";
+  return find_sibling_program("weir").value_or("weir");
 }
 
 Bytes encode_workspace_request(const Path& work_tree,
@@ -111,7 +114,7 @@ Bytes encode_workspace_request(const Path& work_tree,
       "GIT_DIR=",    "GIT_WORK_TREE=",  "GIT_INDEX_FILE=",     "GIT_OBJECT_DIRECTORY=",
       "GIT_PREFIX=", "GIT_COMMON_DIR=", "GIT_TERMINAL_PROMPT="};
   proto::WorkspaceRequest request;
-  request.set_work_tree(work_tree.native());
+  request.set_work_tree(work_tree.string());
   request.set_workspace_id(read_workspace_id(work_tree));
   request.set_umask(::umask(0));
   ::umask(request.umask());
@@ -141,7 +144,7 @@ Bytes call_daemon(std::string_view method, ByteView request, std::chrono::second
     }
     if (!is_first_attempt && !schedule.wait_for_next_attempt()) {
       throw Error(ErrorCode::unavailable, "the Weir daemon does not answer; see {}",
-                  quote_text(get_daemon_log_path().native()));
+                  quote_text(get_daemon_log_path().string()));
     }
     start_daemon();
   }
@@ -157,10 +160,10 @@ std::optional<Bytes> call_daemon_if_running(std::string_view method, ByteView re
 
 bool stop_daemon() {
   const Path default_directory = get_default_daemon_directory();
-  const std::string group_prefix = default_directory.native() + std::string(kGroupInfix);
+  const std::string group_prefix = default_directory.string() + std::string(kGroupInfix);
   bool was_running = stop_daemon_in(default_directory);
   for (const Path& directory : list_directory(default_directory.parent_path())) {
-    if (directory.native().starts_with(group_prefix) && stop_daemon_in(directory)) {
+    if (directory.string().starts_with(group_prefix) && stop_daemon_in(directory)) {
       was_running = true;
     }
   }

@@ -4,7 +4,7 @@
 
 #include <chrono>
 
-#include "util/file.h"
+#include "platform/file.h"
 
 namespace weir::client {
 

@@ -57,7 +57,7 @@ int apply_address(decltype(::connect)* operation, const FileDescriptor& socket, 
   }
   sockaddr_un address{.sun_family = AF_UNIX};
   fmt::format_to_n(address.sun_path, sizeof(address.sun_path) - 1, "/proc/self/fd/{}/{}",
-                   directory.get(), path.filename().native());
+                   directory.get(), path.filename().string());
   const auto* generic_address = reinterpret_cast<const sockaddr*>(&address);
   return TEMP_FAILURE_RETRY(operation(socket.get(), generic_address, sizeof(address))) == 0 ? 0
                                                                                             : errno;
@@ -131,7 +131,7 @@ void wait_for_response(const FileDescriptor& socket, const Path& socket_path) {
           !has_response({})) {
         throw Error(ErrorCode::unavailable,
                     "the process that listens on {} has not answered for {} s; it may be paused",
-                    quote_text(socket_path.native()), kProbeTimeout.count());
+                    quote_text(socket_path.string()), kProbeTimeout.count());
       }
     }
   }
@@ -144,7 +144,7 @@ LocalServer::LocalServer(Path socket_path)
   ::unlink(socket_path_.c_str());
   errno = apply_address(::bind, listener_, socket_path_);
   if (errno != 0 || ::listen(listener_.get(), SOMAXCONN) != 0) {
-    throw_system_error("listen on", quote_text(socket_path_.native()));
+    throw_system_error("listen on", quote_text(socket_path_.string()));
   }
 }
 
@@ -242,11 +242,11 @@ std::optional<Bytes> try_call(const Path& socket_path, std::string_view method, 
     return std::nullopt;
   }
   if (errno != 0) {
-    throw_system_error("connect to", quote_text(socket_path.native()));
+    throw_system_error("connect to", quote_text(socket_path.string()));
   }
   if (!is_peer_same_user(socket)) {
     throw Error(ErrorCode::permission_denied, "{} belongs to another user",
-                quote_text(socket_path.native()));
+                quote_text(socket_path.string()));
   }
   proto::CallHeader header;
   header.set_method(std::string(method));

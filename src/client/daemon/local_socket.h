@@ -8,8 +8,8 @@
 #include <mutex>
 #include <thread>
 
+#include "platform/file.h"
 #include "util/error.h"
-#include "util/file.h"
 
 namespace weir::client {
 

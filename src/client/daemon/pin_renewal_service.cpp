@@ -7,7 +7,7 @@
 
 #include "client/daemon/daemon_client.h"
 #include "client/location/workspace_id.h"
-#include "util/child_process.h"
+#include "platform/child_process.h"
 #include "util/retry.h"
 #include "util/schema.h"
 #include "util/text.h"
@@ -46,7 +46,7 @@ std::optional<Milliseconds> follow_and_renew(proto::WorkspaceRequest& request,
     spdlog::info("{} has been moved or deleted", quote_text(request.work_tree()));
     return Milliseconds(0);
   }
-  request.set_work_tree(work_tree->native());
+  request.set_work_tree(work_tree->string());
   const std::optional<Milliseconds> interval = run_renewal(request, stop_token);
   // A move during the run makes its result meaningless.
   return find_workspace(request.workspace_id(), *work_tree) == work_tree ? interval : std::nullopt;

@@ -2,7 +2,7 @@
 
 #include "client/daemon/daemon.h"
 #include "client/daemon/daemon.pb.h"
-#include "util/threads.h"
+#include "platform/threads.h"
 
 namespace weir::client {
 

@@ -15,6 +15,7 @@
 #include "client/store/git_directory.h"
 #include "client/store/staged_file.h"
 #include "git/hasher.h"
+#include "platform/file_system.h"
 #include "util/schema.h"
 
 namespace weir::client {
@@ -73,7 +74,7 @@ bool write_record(const Path& path, const proto::WorkspaceRequest& record) {
   if (read_file_if_exists(path) == content) {
     return false;
   }
-  StagedFile file(path.parent_path(), S_IRUSR | S_IWUSR);
+  StagedFile file(path.parent_path(), kPrivatePermissions);
   file.get_file().write(content);
   file.rename_to(path);
   return true;
@@ -122,7 +123,8 @@ void write_registered_id(const Path& work_tree) {
       }
       write_file(path, id);
       // No repository is open to apply core.sharedRepository, which the directory's mode follows.
-      permissions(path, status(path.parent_path()).permissions() & std::filesystem::perms{0666});
+      permissions(path, std::filesystem::status(path.parent_path()).permissions() &
+                            std::filesystem::perms{0666});
     }
   } catch (const std::runtime_error&) {  // NOLINT(bugprone-empty-catch): it is only a search hint.
   }
@@ -135,7 +137,7 @@ void WorkspaceRegistry::add_workspace(const Path& work_tree) const {
   try {
     const proto::WorkspaceRequest record = create_record(work_tree);
     if (!record.workspace_id().empty() && write_record(get_record_path(get_key(record)), record)) {
-      remove_file(get_record_path(work_tree.native()));
+      remove_file(get_record_path(work_tree.string()));
       remove_absent_workspaces();
     }
   } catch (const std::runtime_error&) {  // NOLINT(bugprone-empty-catch): commands still renew.
@@ -144,7 +146,7 @@ void WorkspaceRegistry::add_workspace(const Path& work_tree) const {
 
 void WorkspaceRegistry::add_relocated_workspaces() const {
   // The present workspaces get their ids first, so that no registered copy has another's id.
-  std::map<std::optional<std::pair<uint32_t, uint32_t>>, RecordsById> missing_records_by_device;
+  std::map<std::optional<uint64_t>, RecordsById> missing_records_by_device;
   for (const Path& path : list_directory(directory_)) {
     const std::optional<proto::WorkspaceRequest> record = read_record(path);
     if (!record || path != get_record_path(record->workspace_id())) {
@@ -164,7 +166,7 @@ void WorkspaceRegistry::add_relocated_workspaces() const {
       if (const auto match = id ? records.find(*id) : records.end();
           match != records.end() && is_repository(directory)) {
         proto::WorkspaceRequest new_record = match->second;
-        new_record.set_work_tree(directory.native());
+        new_record.set_work_tree(directory.string());
         new_record.set_workspace_id(read_workspace_id(directory));
         new_record.set_is_missing(false);
         write_record(get_record_path(get_key(new_record)), new_record);
@@ -190,7 +192,7 @@ void WorkspaceRegistry::add_relocated_workspaces() const {
 void WorkspaceRegistry::remove_workspace(const Path& work_tree) const {
   std::error_code absent;
   std::filesystem::remove(get_record_path(read_workspace_id(work_tree)), absent);
-  std::filesystem::remove(get_record_path(work_tree.native()), absent);
+  std::filesystem::remove(get_record_path(work_tree.string()), absent);
 }
 
 std::vector<RegisteredWorkspace> WorkspaceRegistry::list_workspaces(
@@ -204,7 +206,7 @@ std::vector<RegisteredWorkspace> WorkspaceRegistry::list_workspaces(
     const std::optional<Path> work_tree = locate_workspace(*record);
     if (work_tree) {
       record->set_has_searched_other_file_systems(false);
-      record->set_work_tree(work_tree->native());
+      record->set_work_tree(work_tree->string());
       workspaces.push_back({*work_tree,
                             {record->environment().begin(), record->environment().end()},
                             record->umask()});

@@ -1,7 +1,5 @@
 #include "client/fetch/blob_packs.h"
 
-#include <fcntl.h>
-
 #include <algorithm>
 
 #include "git/delta.h"
@@ -161,11 +159,9 @@ std::optional<uint32_t> BlobPacks::choose_entry_count() const {
 void BlobPacks::commit_blobs(PackWriter& writer) const {
   const bool drops_cache = bypasses_cache_ && writer.get_size() >= kMinDroppedPackBytes;
   const std::optional<Path> path = writer.commit();
-  if (const auto file = drops_cache ? File::open_if_exists(*path, O_RDONLY) : std::nullopt) {
+  if (const auto file = drops_cache ? File::open_if_exists(*path, OpenMode::read) : std::nullopt) {
     // Every command reads the two ends.
-    ::posix_fadvise(file->get_descriptor(), git::kPackHeaderSize,
-                    static_cast<off_t>(file->get_size() - 2 * git::kPackHeaderSize),
-                    POSIX_FADV_DONTNEED);
+    file->drop_cached_pages(git::kPackHeaderSize, file->get_size() - 2 * git::kPackHeaderSize);
   }
 }
 

@@ -1,7 +1,6 @@
 #include "client/fetch/followed_history.h"
 
 #include <absl/container/flat_hash_set.h>
-#include <sys/stat.h>
 
 #include <algorithm>
 #include <ranges>
@@ -12,6 +11,7 @@
 #include "client/store/promisor_objects.h"
 #include "client/store/shallow_file.h"
 #include "git/object_walk.h"
+#include "platform/file_system.h"
 #include "util/algorithm.h"
 #include "util/codec.h"
 #include "util/text.h"
@@ -194,12 +194,9 @@ class HistoryImport {
 
 Path get_followed_directory(HostStore& host_store, LocalRepository& repository) {
   const Path& git_dir = repository.get_directory().git_dir;
-  struct stat status{};
-  if (::stat(git_dir.c_str(), &status) != 0) {
-    throw_system_error("inspect", quote_text(git_dir.native()));
-  }
+  const FileId id = get_file_status(open_directory_reference(git_dir)).id;
   return host_store.get_directory().get_path(
-      fmt::format("followed-1/{:x}-{:x}", status.st_dev, status.st_ino));
+      fmt::format("followed-1/{:x}-{:x}", id.device, id.inode));
 }
 
 void write_checked_file(const Path& path, ByteView content) {
@@ -269,7 +266,7 @@ void HistoryIncrement::verify_packs() const {
     if (compute_checksum(packs[index]->get_data()) != data_checksums[index]) {
       remove_file(directory / kRecordFileName);
       throw Error(ErrorCode::io_failure, "the followed pack {} is damaged",
-                  quote_text(packs[index]->get_path().native()));
+                  quote_text(packs[index]->get_path().string()));
     }
   }
 }
@@ -288,7 +285,7 @@ std::vector<Path> list_increment_directories(const Path& followed_directory) {
 Path get_next_increment_directory(const Path& followed_directory) {
   uint64_t number = 0;
   for (const Path& directory : list_increment_directories(followed_directory)) {
-    number = std::max(number, parse_unsigned(directory.filename().native()).value_or(0));
+    number = std::max(number, parse_unsigned(directory.filename().string()).value_or(0));
   }
   return followed_directory / kHistoryDirectoryName / fmt::format("{:012}", number + 1);
 }

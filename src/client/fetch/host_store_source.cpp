@@ -8,7 +8,7 @@
 #include "client/store/pack_reader.h"
 #include "client/store/pack_writer.h"
 #include "git/delta.h"
-#include "util/threads.h"
+#include "platform/threads.h"
 
 namespace weir::client {
 namespace {

@@ -17,8 +17,8 @@
 #include "client/store/staged_file.h"
 #include "client/swarm/swarm.h"
 #include "git/tree.h"
+#include "platform/environment.h"
 #include "util/algorithm.h"
-#include "util/environment.h"
 #include "util/text.h"
 
 namespace weir::client {

@@ -7,8 +7,9 @@
 #include "git/filter.h"
 #include "git/object_walk.h"
 #include "git/tree_diff.h"
-#include "util/huge_pages.h"
-#include "util/threads.h"
+#include "platform/huge_pages.h"
+#include "platform/random.h"
+#include "platform/threads.h"
 
 namespace weir::client {
 namespace {

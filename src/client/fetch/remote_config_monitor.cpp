@@ -2,17 +2,19 @@
 
 #include <algorithm>
 
+#include "platform/file_status.h"
+
 namespace weir::client {
 
 RemoteConfigMonitor::RemoteConfigMonitor(const LocalRepository& repository)
     : directory_(repository.get_directory()), settings_(list_settings(repository.get_config())) {}
 
 bool RemoteConfigMonitor::has_file_changed() {
-  struct stat status{};
-  if (::stat((directory_.common_dir / "config").c_str(), &status) != 0) {
+  const std::optional<FileStatus> status = try_get_file_status(directory_.common_dir / "config");
+  if (!status) {
     return false;
   }
-  const std::tuple version(status.st_ino, status.st_ctim.tv_sec, status.st_ctim.tv_nsec);
+  const std::pair version(status->id.inode, status->change_time);
   return std::exchange(file_version_, version) != version;
 }
 

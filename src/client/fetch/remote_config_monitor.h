@@ -1,8 +1,7 @@
 #pragma once
 
-#include <sys/stat.h>
-
 #include "client/store/local_repository.h"
+#include "platform/file_status.h"
 
 namespace weir::client {
 
@@ -29,7 +28,7 @@ class RemoteConfigMonitor {
   const GitDirectory directory_;
   Settings settings_;
   // The inode number and ctime. Unset at first, since the file may be newer than `settings_`.
-  std::optional<std::tuple<ino_t, time_t, int64_t>> file_version_;
+  std::optional<std::pair<uint64_t, FileTime>> file_version_;
 };
 
 }  // namespace weir::client

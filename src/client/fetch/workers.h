@@ -2,7 +2,7 @@
 
 #include <atomic>
 
-#include "util/threads.h"
+#include "platform/threads.h"
 
 namespace weir::client {
 

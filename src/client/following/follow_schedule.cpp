@@ -1,5 +1,6 @@
 #include "client/following/follow_schedule.h"
 
+#include "platform/random.h"
 #include "util/bytes.h"
 
 namespace weir::client {

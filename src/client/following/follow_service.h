@@ -2,8 +2,8 @@
 
 #include "client/daemon/daemon.h"
 #include "client/daemon/daemon.pb.h"
-#include "util/child_process.h"
-#include "util/threads.h"
+#include "platform/child_process.h"
+#include "platform/threads.h"
 
 namespace weir::client {
 

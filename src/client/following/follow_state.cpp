@@ -31,7 +31,7 @@ FollowedFiles survey_followed_files(const Path& followed_directory) {
          entry != end(entry); entry.increment(error)) {
       if (const uint64_t size = entry->file_size(error); !error) {
         files.checksum +=
-            compute_checksum(entry->path().lexically_relative(followed_directory).native(), size);
+            compute_checksum(entry->path().lexically_relative(followed_directory).string(), size);
         files.byte_count += size;
       }
     }

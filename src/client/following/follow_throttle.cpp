@@ -12,7 +12,7 @@ constexpr Milliseconds kHostPollInterval{500};
 // A command holds a lock of HostStore::get_locks() while it downloads.
 bool has_running_download(HostStore& host_store) {
   const std::optional<File> file = File::open_if_exists(
-      host_store.get_directory().get_options().user_directory / "locks", O_RDONLY);
+      host_store.get_directory().get_options().user_directory / "locks", OpenMode::read);
   struct flock range{.l_type = F_RDLCK, .l_whence = SEEK_SET};
   return file && ::fcntl(file->get_descriptor(), F_OFD_GETLK, &range) == 0 &&
          range.l_type != F_UNLCK;

@@ -11,12 +11,12 @@
 #include "client/following/followed_blobs.h"
 #include "client/following/history_cache.h"
 #include "client/host_store/eviction.h"
-#include "client/location/pinned_directory.h"
 #include "client/store/staged_file.h"
 #include "client/workspace/history/tracking.h"
 #include "client/workspace/sparse/profiles.h"
 #include "git/commit.h"
 #include "git/object_walk.h"
+#include "platform/pinned_directory.h"
 #include "util/text.h"
 
 namespace weir::client {
@@ -272,7 +272,7 @@ void Follower::run_round(LocalRepository& repository, bool is_urgent) {
   // directory, and this one never has any.
   const Path scratch_directory = directory / HistoryCache::kScratchDirectoryName;
   create_directories(scratch_directory);
-  const File lock = lock_directory(scratch_directory, LOCK_EX);
+  const File lock = lock_directory(scratch_directory, LockMode::exclusive);
   proto::FollowState state = read_follow_state(directory);
   const RemoteStatistics old_statistics = context_.get_statistics();
   const auto save_state = [&] {

@@ -12,10 +12,10 @@
 #include "client/auth/git_authenticator.h"
 #include "client/following/follow_schedule.h"
 #include "client/following/follower.h"
-#include "client/location/pinned_directory.h"
 #include "client/location/virtual_workspace.h"
 #include "client/location/workspace_id.h"
 #include "client/virtual/state/layout.h"
+#include "platform/pinned_directory.h"
 
 namespace weir::client {
 namespace {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "util/file.h"
+#include "platform/file.h"
 
 namespace weir::client {
 

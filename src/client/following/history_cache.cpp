@@ -115,7 +115,7 @@ void HistoryCache::publish_increment(const HistoryIncrement& increment) const {
   increment.write_record();
   const Path destination = get_next_increment_directory(directory_);
   fs::create_directories(destination.parent_path());
-  rename_file(increment.directory, destination);
+  publish_file(increment.directory, destination);
 }
 
 void HistoryCache::compact_increments(std::span<const git::ObjectId> tips, int64_t min_unix_time) {
@@ -194,7 +194,7 @@ void HistoryCache::merge_increments(std::span<const HistoryIncrement> increments
 void write_alternates(const Path& directory, std::span<const Path> directories) {
   std::string lines;
   for (const Path& alternate : directories) {
-    lines += alternate.native() + '\n';
+    lines += alternate.string() + '\n';
   }
   fs::create_directories(directory / "info");
   write_file(directory / "info" / "alternates", lines);

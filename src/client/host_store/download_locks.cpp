@@ -7,15 +7,17 @@
 #include "client/host_store/download_locks.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <fcntl.h>
 
 #include <algorithm>
 
 #include "client/store/staged_file.h"
+#include "platform/file_system.h"
+#include "platform/key_locks.h"
+#include "platform/random.h"
+#include "platform/threads.h"
 #include "util/algorithm.h"
 #include "util/retry.h"
 #include "util/text.h"
-#include "util/threads.h"
 
 namespace weir::client {
 namespace {
@@ -32,60 +34,17 @@ constexpr Milliseconds kMaxPollInterval{10};
 // Short, because the lock is held only to read and write the lists of ids.
 constexpr Milliseconds kListingLockTimeout{500};
 
-struct flock make_range(int16_t type, uint64_t number) {
-  return {.l_type = type,
-          .l_whence = SEEK_SET,
-          .l_start = static_cast<off_t>(number & (INT64_MAX >> 1)),
-          .l_len = 1};
-}
-
-bool try_set_lock(const File& file, uint64_t number, int16_t type = F_WRLCK) {
-  struct flock range = make_range(type, number);
-  return ::fcntl(file.get_descriptor(), F_OFD_SETLK, &range) == 0 || errno != EAGAIN;
-}
-
-bool is_locked(const File& file, uint64_t number) {
-  struct flock range = make_range(F_RDLCK, number);
-  return ::fcntl(file.get_descriptor(), F_OFD_GETLK, &range) == 0 && range.l_type != F_UNLCK;
-}
-
-constexpr uint64_t kSlotBytes = uint64_t{1} << 30;
-constexpr uint64_t kSlotCount = uint64_t{1} << 30;
-constexpr uint64_t kValueCount = kSlotBytes / 2;  // So the ranges of two slots never merge.
-constexpr uint64_t kOwnerSlotsOffset = uint64_t{1} << 62;
-constexpr uint64_t kHeartbeatSlotsOffset = kOwnerSlotsOffset + kSlotCount * kSlotBytes;
+// If a value cannot be published, other processes wait until their timeout.
+constexpr uint8_t kOwnerTable = 0;
+constexpr uint8_t kHeartbeatTable = 1;
 constexpr std::chrono::seconds kHeartbeatInterval{1};
 constexpr uint64_t kMaxHeartbeatAgeSeconds = 5;
 
-struct flock make_slot_range(int16_t type, uint64_t offset, uint64_t key, uint64_t length) {
-  return {.l_type = type,
-          .l_whence = SEEK_SET,
-          .l_start = static_cast<off_t>(offset + (key % kSlotCount) * kSlotBytes),
-          .l_len = static_cast<off_t>(length)};
-}
-
-// If it fails, other processes wait until their timeout. The slot has a value at every moment,
-// since the process may be paused between the two calls.
-void publish_value(const File& file, uint64_t offset, uint64_t key, uint64_t value) {
-  const uint64_t length = 1 + value % kValueCount;
-  for (struct flock range : {make_slot_range(F_WRLCK, offset, key, length),
-                             make_slot_range(F_UNLCK, offset + length, key, kSlotBytes - length)}) {
-    ::fcntl(file.get_descriptor(), F_OFD_SETLK, &range);
-  }
-}
-
-std::optional<uint64_t> read_published_value(const File& file, uint64_t offset, uint64_t key) {
-  struct flock range = make_slot_range(F_RDLCK, offset, key, 1);
-  return ::fcntl(file.get_descriptor(), F_OFD_GETLK, &range) == 0 && range.l_type != F_UNLCK
-             ? std::optional<uint64_t>(range.l_len - 1)
-             : std::nullopt;
-}
-
 bool is_holder_paused(const File& file, uint64_t number) {
-  const std::optional<uint64_t> id = read_published_value(file, kOwnerSlotsOffset, number);
+  const std::optional<uint64_t> id = read_published_value(file, {kOwnerTable, number});
   const std::optional<uint64_t> time =
-      id ? read_published_value(file, kHeartbeatSlotsOffset, *id) : std::nullopt;
-  return time && (get_unix_time() - *time) % kValueCount > kMaxHeartbeatAgeSeconds;
+      id ? read_published_value(file, {kHeartbeatTable, *id}) : std::nullopt;
+  return time && (get_unix_time() - *time) % kPublishedValueCount > kMaxHeartbeatAgeSeconds;
 }
 
 RetryLimits make_limits(Milliseconds timeout, const std::stop_token& stop_token = {}) {
@@ -105,10 +64,10 @@ class DownloadLocks::Heartbeat {
   uint64_t get_id() const { return id_; }
 
  private:
-  void publish_time() const { publish_value(file_, kHeartbeatSlotsOffset, id_, get_unix_time()); }
+  void publish_time() const { publish_value(file_, {kHeartbeatTable, id_}, get_unix_time()); }
 
   const File file_;
-  const uint64_t id_ = generate_nonce() % kValueCount;
+  const uint64_t id_ = generate_nonce() % kPublishedValueCount;
   PeriodicTask task_{"heartbeat", kHeartbeatInterval,
                      [this](const std::stop_token& /*token*/) { publish_time(); }};
 };
@@ -117,7 +76,7 @@ DownloadLocks::~DownloadLocks() = default;
 
 DownloadLocks::DownloadLocks(StoreDirectory& directory)
     : directory_(directory),
-      hash_seed_(compute_checksum(directory.get_path("").parent_path().filename().native())) {}
+      hash_seed_(compute_checksum(directory.get_path("").parent_path().filename().string())) {}
 
 std::optional<File> DownloadLocks::lock_key(ByteView key) const {
   try {
@@ -145,10 +104,10 @@ std::optional<File> DownloadLocks::lock_ids(std::span<const git::ObjectId> ids,
     File file = open_lock_file();
     const auto try_start = [&] {
       if (is_listed) {
-        poll_until([&] { return try_set_lock(file, hash_seed_); },
+        poll_until([&] { return try_lock_key(file, hash_seed_); },
                    make_limits(kListingLockTimeout));
       }
-      const absl::Cleanup unlock = [&] { try_set_lock(file, hash_seed_, F_UNLCK); };
+      const absl::Cleanup unlock = [&] { unlock_key(file, hash_seed_); };
       if (has_conflicting_list(file, hashes, timeouts.large_download)) {
         return false;
       }
@@ -174,11 +133,12 @@ std::optional<File> DownloadLocks::lock_ids(std::span<const git::ObjectId> ids,
 }
 
 File DownloadLocks::open_lock_file() const {
-  return File::open(directory_.get_options().user_directory / "locks", O_RDWR | O_CREAT);
+  return File::open(directory_.get_options().user_directory / "locks",
+                    OpenMode::read_write_or_create);
 }
 
 bool DownloadLocks::try_acquire(const File& file, uint64_t number) const {
-  if (!try_set_lock(file, number)) {
+  if (!try_lock_key(file, number)) {
     return is_holder_paused(file, number);
   }
   if (directory_.get_options().use == StoreUse::foreground) {
@@ -186,7 +146,7 @@ bool DownloadLocks::try_acquire(const File& file, uint64_t number) const {
     if (!heartbeat_) {
       heartbeat_ = std::make_unique<Heartbeat>(open_lock_file());
     }
-    publish_value(file, kOwnerSlotsOffset, number, heartbeat_->get_id());
+    publish_value(file, {kOwnerTable, number}, heartbeat_->get_id());
   }
   return true;
 }
@@ -201,11 +161,12 @@ bool DownloadLocks::has_conflicting_list(const File& file, std::span<const IdHas
   std::vector<std::pair<uint64_t, size_t>> overlaps;
   const std::scoped_lock lock(mutex_);
   for (const Path& path : list_directory(directory_.get_path(kListDirectoryName))) {
-    const std::optional<uint64_t> number = parse_unsigned(path.filename().native());
-    if (number && !is_locked(file, *number)) {
+    const std::optional<uint64_t> number = parse_unsigned(path.filename().string());
+    if (number && !is_key_locked(file, *number)) {
       remove_file(path);
     }
-    const std::optional<File> list = number ? File::open_if_exists(path, O_RDONLY) : std::nullopt;
+    const std::optional<File> list =
+        number ? File::open_if_exists(path, OpenMode::read) : std::nullopt;
     std::error_code removed;
     if (!list || last_write_time(path, removed) < std::chrono::file_clock::now() - max_age ||
         is_holder_paused(file, *number)) {

@@ -3,14 +3,13 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/numbers.h>
-#include <fcntl.h>
-#include <sys/stat.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <map>
 
 #include "client/store/staged_file.h"
+#include "platform/file_status.h"
+#include "platform/file_system.h"
 #include "util/error.h"
 #include "util/retry.h"
 
@@ -27,37 +26,45 @@ constexpr uint64_t kSlackDivisor = 8;
 
 struct StoredFile {
   Path path;
-  ino_t inode = 0;
-  nlink_t link_count = 0;
+  uint64_t inode = 0;
+  uint64_t link_count = 0;
   uint64_t size = 0;
 };
 
 // The files with one stem, such as a pack and its index, which are evicted together.
 struct FileGroup {
-  std::pair<int64_t, int64_t> last_use_time;  // The newest mtime: seconds and nanoseconds.
+  FileTime last_use_time;  // The newest mtime.
   std::vector<StoredFile> files;
 };
+
+// On a full file system it may fail, and the scan frees space.
+void try_write_counter(const File& file, uint64_t byte_count) {
+  try {
+    file.write_at(0, fmt::format("{:0{}}", byte_count, kCounterDigitCount));
+  } catch (const Error&) {
+    return;
+  }
+}
 
 void add_file_groups(const Path& directory, std::vector<FileGroup>& groups) {
   std::ranges::for_each(list_stale_staged_files(directory), remove_file);
   std::map<Path, FileGroup> by_stem;
   for (const Path& path : list_directory(directory)) {
-    struct stat status{};
-    if (::lstat(path.c_str(), &status) != 0) {
+    const std::optional<FileStatus> status = try_get_entry_status(path);
+    if (!status) {
       continue;
     }
-    if (S_ISDIR(status.st_mode)) {
+    if (status->is_directory()) {
       add_file_groups(path, groups);
     } else {
       FileGroup& group = by_stem[path.stem()];
-      group.files.push_back({path, status.st_ino, status.st_nlink,
-                             std::min<uint64_t>(status.st_size, status.st_blocks * S_BLKSIZE)});
+      group.files.push_back({path, status->id.inode, status->link_count,
+                             std::min(status->size, status->allocated_bytes)});
       // These may be a workspace's files too, so the store never sets their times. A follower's
       // packs have no others, and so go first.
       const Path extension = path.extension();
       if (extension != ".pack" && extension != ".idx" && extension != ".promisor") {
-        group.last_use_time =
-            std::max(group.last_use_time, {status.st_mtim.tv_sec, status.st_mtim.tv_nsec});
+        group.last_use_time = std::max(group.last_use_time, status->modification_time);
       }
     }
   }
@@ -68,7 +75,7 @@ void add_file_groups(const Path& directory, std::vector<FileGroup>& groups) {
 
 // Sets the size of each file that has a link outside the store to 0. Returns the total size.
 uint64_t discount_shared_files(std::vector<FileGroup>& groups) {
-  absl::flat_hash_map<ino_t, nlink_t> own_link_counts;
+  absl::flat_hash_map<uint64_t, uint64_t> own_link_counts;
   for (const FileGroup& group : groups) {
     for (const StoredFile& file : group.files) {
       ++own_link_counts[file.inode];
@@ -77,7 +84,7 @@ uint64_t discount_shared_files(std::vector<FileGroup>& groups) {
   uint64_t total_bytes = 0;
   for (FileGroup& group : groups) {
     for (StoredFile& file : group.files) {
-      const nlink_t own_link_count = own_link_counts[file.inode];
+      const uint64_t own_link_count = own_link_counts[file.inode];
       file.size = file.link_count > own_link_count ? 0 : file.size;
       total_bytes += file.size / own_link_count;
     }
@@ -101,7 +108,7 @@ void evict_least_recently_used(const Path& user_directory, uint64_t max_bytes) {
   std::ranges::sort(groups, std::greater(), &FileGroup::last_use_time);
   max_bytes = std::min(max_bytes, space(user_directory).available + discount_shared_files(groups));
   uint64_t kept_bytes = 0;
-  absl::flat_hash_set<ino_t> kept_inodes;
+  absl::flat_hash_set<uint64_t> kept_inodes;
   for (const FileGroup& group : groups) {
     uint64_t charged_bytes = 0;
     for (const StoredFile& file : group.files) {
@@ -130,15 +137,13 @@ void report_added_bytes(const Path& user_directory, uint64_t added_bytes, uint64
                         EvictionTrigger trigger) noexcept {
   try {
     {
-      const File lock = File::open(user_directory, O_RDONLY | O_DIRECTORY);
+      const File lock = File::open(user_directory, OpenMode::directory_lock);
       poll_until([&] { return lock.try_lock(); }, kCounterLockTimeout, Milliseconds(1));
-      const File file = File::open(user_directory / kCounterFileName, O_RDWR | O_CREAT);
+      const File file =
+          File::open(user_directory / kCounterFileName, OpenMode::read_write_or_create);
       const uint64_t total_bytes = read_added_bytes(user_directory, max_bytes) + added_bytes;
       const bool is_scan_due = total_bytes >= max_bytes / static_cast<uint64_t>(trigger);
-      // On a full file system it may fail, and the scan frees space.
-      std::ignore = ::pwrite(file.get_descriptor(),
-                             fmt::format("{:020}", is_scan_due ? 0 : total_bytes).data(),
-                             kCounterDigitCount, 0);
+      try_write_counter(file, is_scan_due ? 0 : total_bytes);
       if (!is_scan_due) {
         return;
       }

@@ -3,7 +3,7 @@
 
 #pragma once
 
-#include "util/file.h"
+#include "platform/file.h"
 
 namespace weir::client {
 

@@ -1,13 +1,12 @@
 #include "client/host_store/host_store.h"
 
-#include <unistd.h>
-
 #include <algorithm>
 
 #include "git/hasher.h"
 #include "net/address.h"
+#include "platform/environment.h"
+#include "platform/permissions.h"
 #include "util/codec.h"
-#include "util/environment.h"
 #include "util/text.h"
 #include "wire/protocol.h"
 
@@ -34,10 +33,10 @@ Path get_response_file_name(ByteView key) {
 PackList subtract_packs(PackList packs, const PackList& excluded) {
   absl::flat_hash_set<std::string_view> excluded_paths;
   for (const PackPointer& pack : excluded) {
-    excluded_paths.insert(pack->get_path().native());
+    excluded_paths.insert(pack->get_path().string());
   }
   std::erase_if(packs, [&](const PackPointer& pack) {
-    return excluded_paths.contains(pack->get_path().native());
+    return excluded_paths.contains(pack->get_path().string());
   });
   return packs;
 }
@@ -49,11 +48,11 @@ std::optional<StoreOptions> prepare_host_store(const Config& config) {
   const Path configured_root = config.get_path("weir.cachedirectory").value_or("");
   const bool is_configured = !configured_root.empty();
   const Path root = is_configured ? configured_root : get_user_cache_directory() / "weir";
-  const Path directory = root / fmt::format("v2-{}", ::geteuid());
+  const Path directory = root / fmt::format("v2-{}", get_user_id());
   try {
     if (!root.is_absolute()) {
       throw Error(ErrorCode::invalid_input, "{} is not an absolute path",
-                  quote_text(root.native()));
+                  quote_text(root.string()));
     }
     create_private_directory(directory);
   } catch (const Error& error) {

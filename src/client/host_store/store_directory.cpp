@@ -1,12 +1,12 @@
 #include "client/host_store/store_directory.h"
 
-#include <fcntl.h>
-#include <sys/stat.h>
-#include <unistd.h>
-
 #include "client/host_store/eviction.h"
-#include "client/location/pinned_directory.h"
 #include "client/store/staged_file.h"
+#include "platform/file_status.h"
+#include "platform/file_system.h"
+#include "platform/links.h"
+#include "platform/permissions.h"
+#include "platform/pinned_directory.h"
 #include "util/clock.h"
 #include "util/error.h"
 #include "util/text.h"
@@ -20,7 +20,6 @@ constexpr uint64_t kReportDivisor = 64;
 constexpr Milliseconds kFileTimeResolution{20};
 // No file that the store writes by itself is larger, but for copies of packs.
 constexpr uint64_t kMinFreeBytes = 16 * kMebibyte;
-constexpr mode_t kPrivateMode = 0700;
 // Subtracted from the mtime of a followed file, so that eviction, which orders by mtime, takes it
 // first.
 constexpr std::chrono::seconds kFollowedFileAge = std::chrono::years(20);
@@ -30,16 +29,10 @@ constexpr std::chrono::seconds kFollowedFileAge = std::chrono::years(20);
 void create_private_directory(const Path& path) {
   std::error_code error;
   create_directories(path.parent_path(), error);
-  struct stat status{};
-  if ((::mkdir(path.c_str(), kPrivateMode) != 0 && errno != EEXIST) ||
-      ::lstat(path.c_str(), &status) != 0) {
-    throw_system_error("create the host store", quote_text(path.native()));
-  }
-  if (!S_ISDIR(status.st_mode) || status.st_uid != ::geteuid() ||
-      (status.st_mode & (S_IRWXG | S_IRWXO)) != 0) {
+  if (!ensure_private_directory(path, "the host store")) {
     throw Error(ErrorCode::permission_denied,
                 "the host store {} must be a directory of this user with mode 700",
-                quote_text(path.native()));
+                quote_text(path.string()));
   }
 }
 
@@ -61,27 +54,27 @@ StoreDirectory::~StoreDirectory() {
 }
 
 bool StoreDirectory::has_file(const Path& name) const {
-  return ::access(get_path(name).c_str(), R_OK) == 0;
+  return is_readable(get_path(name));
 }
 
-std::optional<File> StoreDirectory::try_open_file(const Path& name, int flags) const {
-  Path path = get_path(name);
-  FileDescriptor descriptor(::open(path.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR));
-  struct stat status{};
-  if (!descriptor.is_open() || ::fstat(descriptor.get(), &status) != 0) {
+std::optional<File> StoreDirectory::try_open_file(const Path& name, OpenMode mode) const {
+  std::optional<File> file = File::try_open(get_path(name), mode);
+  try {
+    // Setting the time writes to the file system's journal, so it is done once a second at most.
+    if (file && options_.use == StoreUse::foreground &&
+        get_file_status(*file).modification_time.seconds != get_unix_time()) {
+      try_touch_file(*file);
+    }
+  } catch (const Error&) {
     return std::nullopt;
   }
-  // Setting the time writes to the file system's journal, so it is done once a second at most.
-  if (options_.use == StoreUse::foreground && status.st_mtime != get_unix_time()) {
-    ::futimens(descriptor.get(), nullptr);
-  }
-  return File(std::move(descriptor), std::move(path));
+  return file;
 }
 
 bool StoreDirectory::try_read_file(const Path& name, Bytes& output) const {
   const size_t start = output.size();
   try {
-    if (const std::optional<File> file = try_open_file(name, O_RDONLY)) {
+    if (const std::optional<File> file = try_open_file(name, OpenMode::read)) {
       output.resize(start + file->get_size());
       file->read_at(0, MutableByteView(output).subspan(start));
       return true;
@@ -105,8 +98,8 @@ bool StoreDirectory::add_file(const Path& name, absl::FunctionRef<void(File&)> w
     StagedFile file(parent.get_path());
     write_content(file.get_file());
     if (options_.use == StoreUse::following) {
-      const timespec time{.tv_sec = get_unix_time() - kFollowedFileAge.count()};
-      ::futimens(file.get_file().get_descriptor(), std::array{time, time}.data());
+      try_touch_file(file.get_file(),
+                     FileTime{.seconds = get_unix_time() - kFollowedFileAge.count()});
     }
     file.rename_to(path);
     count_added_file(file.get_file().get_size());
@@ -124,38 +117,34 @@ bool StoreDirectory::add_link(const Path& name, const Path& source) {
   } catch (const std::runtime_error&) {
     return false;
   }
-  std::error_code error;
   remove(name);
-  create_hard_link(source, path, error);
-  if (error && options_.keeps_copies) {
+  const bool is_linked = try_create_hard_link(source, path);
+  if (!is_linked && options_.keeps_copies) {
     return add_file(name, [&](File& file) {
-      File input = File::open(source, O_RDONLY);
+      File input = File::open(source, OpenMode::read);
       copy_stream(input, file);
     });
   }
   // A hard link counts with its full size, which it occupies once the workspace deletes its own
   // link.
-  count_added_file(error ? 0 : file_size(source, error));
-  if (error) {
-    create_symlink(weakly_canonical(source), path, error);
-  }
-  return !error;
+  count_added_file(is_linked ? try_get_file_status(source).value_or(FileStatus()).size : 0);
+  return is_linked || try_create_symbolic_link(weakly_canonical(source), path);
 }
 
 void StoreDirectory::mark_used(const Path& name) const {
   if (options_.use == StoreUse::foreground) {
-    ::utimensat(AT_FDCWD, get_path(name).c_str(), nullptr, AT_SYMLINK_NOFOLLOW);
+    try_touch_entry(get_path(name));
   }
 }
 
 void StoreDirectory::remove(const Path& name) const {
-  ::unlink(get_path(name).c_str());
+  try_remove_file(get_path(name));
 }
 
 bool StoreDirectory::is_shared(const Path& name) const {
   const Path path = get_path(name);
-  std::error_code error;
-  return exists(path, error) && (is_symlink(path, error) || hard_link_count(path, error) > 1);
+  const uint64_t link_count = count_hard_links(path);
+  return link_count > 1 || (link_count == 1 && try_get_entry_type(path) == FileType::link);
 }
 
 bool StoreDirectory::is_eviction_due() const {

@@ -4,7 +4,7 @@
 
 #include <atomic>
 
-#include "util/file.h"
+#include "platform/file.h"
 
 namespace weir::client {
 
@@ -53,9 +53,9 @@ class StoreDirectory {
   Path get_path(const Path& name) const { return path_ / name; }
 
   bool has_file(const Path& name) const;
-  // `flags` are those of open(2). Returns nullopt after any failure, and otherwise delays the
+  // Returns nullopt after any failure, and otherwise delays the
   // file's eviction.
-  std::optional<File> try_open_file(const Path& name, int flags) const;
+  std::optional<File> try_open_file(const Path& name, OpenMode mode) const;
   // The same, and appends the content to `output`.
   bool try_read_file(const Path& name, Bytes& output) const;
   // Each of these replaces the file in one step, and returns whether it did.

@@ -1,12 +1,10 @@
 #include "client/host_store/stored_bundles.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <fcntl.h>
-#include <sys/file.h>
-#include <unistd.h>
 
 #include <algorithm>
 
+#include "platform/random.h"
 #include "util/codec.h"
 #include "util/retry.h"
 #include "wire/records.h"
@@ -65,16 +63,15 @@ bool StoredBundles::add_bundle(ByteView records) {
     return false;
   }
   // A lock belongs to the open file, so each call has its own.
-  Levels levels = {open_file(get_level_name(0), O_RDWR | O_CREAT)};
+  Levels levels = {open_file(get_level_name(0), OpenMode::read_write_or_create)};
   if (!levels.front()) {
     return false;
   }
   // Two writers of one bucket would lose a slot. A stopped one only delays the others.
-  const int descriptor = levels.front()->get_descriptor();
-  poll_until([&] { return ::flock(descriptor, LOCK_EX | LOCK_NB) == 0 || errno != EWOULDBLOCK; },
-             kLockTimeout, kLockPollInterval);
-  const absl::Cleanup unlock = [&] { ::flock(descriptor, LOCK_UN); };
+  const FilePointer locked_file = levels.front();
+  const absl::Cleanup unlock = [&] { locked_file->unlock(); };
   try {
+    poll_until([&] { return locked_file->try_lock(); }, kLockTimeout, kLockPollInterval);
     wire::RecordReader reader(records);
     while (const std::optional<wire::Record> record = reader.read_next()) {
       if (!record->entry.empty()) {
@@ -96,8 +93,8 @@ void StoredBundles::close_files() {
   close_old_files();
 }
 
-StoredBundles::FilePointer StoredBundles::open_file(const Path& name, int flags) const {
-  std::optional<File> file = directory_.try_open_file(name, flags);
+StoredBundles::FilePointer StoredBundles::open_file(const Path& name, OpenMode mode) const {
+  std::optional<File> file = directory_.try_open_file(name, mode);
   return file ? std::make_shared<const File>(std::move(*file)) : nullptr;
 }
 
@@ -106,7 +103,7 @@ StoredBundles::FilePointer StoredBundles::open_level(size_t level) {
   close_old_files();
   FilePointer& file = levels_.at(level);
   if (!file) {
-    file = open_file(get_level_name(level), O_RDONLY);
+    file = open_file(get_level_name(level), OpenMode::read);
   }
   return file;
 }
@@ -118,7 +115,7 @@ StoredBundles::FilePointer StoredBundles::open_bundle(uint64_t number) {
   }
   FilePointer& file = bundles_[number];
   if (!file) {
-    file = open_file(get_bundle_name(number), O_RDONLY);
+    file = open_file(get_bundle_name(number), OpenMode::read);
   }
   return file;
 }
@@ -133,11 +130,15 @@ void StoredBundles::close_old_files() {
 
 // The file is sparse, and what lies past its end is empty too.
 StoredBundles::Bucket StoredBundles::read_bucket(const File* file, size_t level, uint64_t tag) {
-  const auto offset = static_cast<off_t>(get_bucket_index(level, tag) * sizeof(Bucket));
   Bucket bucket{};
-  const bool is_read = file != nullptr && ::pread(file->get_descriptor(), bucket.data(),
-                                                  sizeof(bucket), offset) == sizeof(bucket);
-  return is_read ? bucket : Bucket{};
+  const MutableByteView bytes(reinterpret_cast<char*>(bucket.data()), sizeof(bucket));
+  try {
+    const uint64_t offset = get_bucket_index(level, tag) * sizeof(Bucket);
+    return file != nullptr && file->read_available_at(offset, bytes) == bytes.size() ? bucket
+                                                                                     : Bucket{};
+  } catch (const Error&) {
+    return {};
+  }
 }
 
 std::optional<StoredBundles::Slot> StoredBundles::find_slot(uint64_t tag) {
@@ -160,7 +161,7 @@ void StoredBundles::insert_slot(Levels& levels, Slot slot) const {
   for (size_t level = 0; level < kLevelCount; ++level) {
     FilePointer& file = levels.at(level);
     if (!file) {
-      file = open_file(get_level_name(level), O_RDWR | O_CREAT);
+      file = open_file(get_level_name(level), OpenMode::read_write_or_create);
     }
     if (!file) {
       throw Error(ErrorCode::io_failure, "cannot open level {} of the bundle index", level);

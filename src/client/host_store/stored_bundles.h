@@ -52,7 +52,7 @@ class StoredBundles {
   using Levels = std::array<FilePointer, kLevelCount>;
 
   // These return null after any failure.
-  FilePointer open_file(const Path& name, int flags) const;
+  FilePointer open_file(const Path& name, OpenMode mode) const;
   FilePointer open_level(size_t level);
   FilePointer open_bundle(uint64_t number);
   // Needs `mutex_`.

@@ -1,12 +1,10 @@
 #include "client/host_store/stored_chunks.h"
 
-#include <fcntl.h>
-#include <linux/fs.h>
-#include <sys/ioctl.h>
-
 #include <algorithm>
 
 #include "git/chunking/chunk.h"
+#include "platform/file_status.h"
+#include "platform/links.h"
 #include "util/codec.h"
 
 namespace weir::client {
@@ -53,7 +51,7 @@ void StoredChunks::refresh_packs(git::HashAlgorithm algorithm) {
   std::error_code error;
   for (std::filesystem::directory_iterator entry(directory_.get_path(kBlobDirectoryName), error);
        entry != end(entry); entry.increment(error)) {
-    const auto id = git::ObjectId::try_parse_hex(entry->path().stem().native());
+    const auto id = git::ObjectId::try_parse_hex(entry->path().stem().string());
     if (id && id->get_algorithm() == algorithm && entry->path().extension() == ".ranges") {
       blob_ids.insert(*id);
     }
@@ -118,8 +116,8 @@ void StoredChunks::add_pack(const git::ObjectId& blob_id, const Path& pack_path,
 void StoredChunks::update_pack_path(const git::ObjectId& blob_id, const Path& pack_path) {
   for (const char* extension : {".pack", ".idx"}) {
     const Path name = get_file_name(blob_id, extension);
-    std::error_code error;
-    if (is_symlink(directory_.get_path(name), error) && !directory_.is_shared(name)) {
+    if (try_get_entry_type(directory_.get_path(name)) == FileType::link &&
+        !directory_.is_shared(name)) {
       directory_.add_link(name, Path(pack_path).replace_extension(extension));
     }
   }
@@ -169,15 +167,13 @@ void StoredChunks::remove_blob_unless_shared(const git::ObjectId& blob_id) const
 }
 
 std::optional<File> StoredChunks::open_reflink(const git::ObjectId& blob_id) const {
-  const Path path = directory_.get_path(get_file_name(blob_id, ".file"));
-  FileDescriptor descriptor(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  return descriptor.is_open() ? std::optional(File(std::move(descriptor), path)) : std::nullopt;
+  return File::try_open(directory_.get_path(get_file_name(blob_id, ".file")), OpenMode::read);
 }
 
 void StoredChunks::add_reflink(const git::ObjectId& blob_id, const File& file) {
   directory_.add_file(get_file_name(blob_id, ".file"), [&](File& copy) {
     if (!try_reflink_file(file, copy)) {
-      throw_system_error("reflink", "a working-tree file");
+      throw Error(ErrorCode::io_failure, "cannot reflink a working-tree file");
     }
   });
 }
@@ -212,7 +208,8 @@ bool StoredChunks::try_read_packed_chunk(const Location& location, Bytes& encode
   const auto& [blob_id, chunk] = location;
   const size_t start = encoded.size();
   try {
-    const File file = File::open(directory_.get_path(get_file_name(blob_id, ".pack")), O_RDONLY);
+    const File file =
+        File::open(directory_.get_path(get_file_name(blob_id, ".pack")), OpenMode::read);
     encoded.resize(start + chunk.size);
     file.read_at(chunk.offset, MutableByteView(encoded).subspan(start));
     return true;
@@ -220,10 +217,6 @@ bool StoredChunks::try_read_packed_chunk(const Location& location, Bytes& encode
     encoded.resize(start);
     return false;
   }
-}
-
-bool try_reflink_file(const File& source, const File& destination) {
-  return ::ioctl(destination.get_descriptor(), FICLONE, source.get_descriptor()) == 0;
 }
 
 }  // namespace weir::client

@@ -68,7 +68,4 @@ class StoredChunks {
   absl::flat_hash_map<git::ObjectId, std::vector<Location>> locations_;  // By chunk.
 };
 
-// Makes `destination` share all blocks of `source`. Returns false if the file system cannot.
-bool try_reflink_file(const File& source, const File& destination);
-
 }  // namespace weir::client

@@ -1,13 +1,11 @@
 #include "client/host_store/stored_packs.h"
 
-#include <fcntl.h>
-#include <sys/stat.h>
-#include <unistd.h>
-
 #include <algorithm>
 #include <set>
 
 #include "client/store/pack_writer.h"
+#include "platform/links.h"
+#include "platform/permissions.h"
 #include "util/text.h"
 
 namespace weir::client {
@@ -60,22 +58,18 @@ bool has_content_of(const File& file, const Pack& pack, git::HashAlgorithm algor
 
 // All links to a file have one mode, owner and group, so those must be right as they are.
 bool has_attributes_of_new_pack(const File& file, const ObjectStore& objects) {
-  StagedFile sample(objects.get_directory() / "pack", S_IRUSR | S_IRGRP | S_IROTH);
+  StagedFile sample(objects.get_directory() / "pack", kDefaultPermissions & ~kWritePermissions);
   const auto read_attributes = [](const File& open_file) {
-    struct stat status{};
-    if (::fstat(open_file.get_descriptor(), &status) != 0) {
-      throw_system_error("examine", quote_text(open_file.get_path().native()));
-    }
-    return std::tuple(status.st_dev, status.st_mode | S_IWUSR, status.st_uid, status.st_gid);
+    const FileStatus status = get_file_status(open_file);
+    return std::tuple(status.id.device, status.permissions | kOwnerWritePermission, status.owner_id,
+                      status.group_id);
   };
   return read_attributes(file) == read_attributes(sample.get_file());
 }
 
-// It links the open file, whatever has its name by now.
 bool try_link_file(const File& file, const Path& path) {
-  const std::string source = fmt::format("/proc/self/fd/{}", file.get_descriptor());
   file.sync();
-  return ::linkat(AT_FDCWD, source.c_str(), AT_FDCWD, path.c_str(), AT_SYMLINK_FOLLOW) == 0;
+  return try_link_open_file(file, path);
 }
 
 }  // namespace
@@ -152,7 +146,7 @@ void StoredPacks::remove_excess_packs() const {
 }
 
 bool can_link_pack(const Pack& pack, const ObjectStore& objects) {
-  const std::optional<File> file = File::open_if_exists(pack.get_path(), O_RDONLY);
+  const std::optional<File> file = File::open_if_exists(pack.get_path(), OpenMode::read);
   return file && has_attributes_of_new_pack(*file, objects);
 }
 
@@ -160,7 +154,7 @@ bool try_link_pack(const Pack& pack, const ObjectStore& objects) {
   // Since the caller verified `pack`, other files may have taken its names.
   const auto open_verified_file = [&](const char* extension) {
     std::optional<File> file =
-        File::open_if_exists(Path(pack.get_path()).replace_extension(extension), O_RDONLY);
+        File::open_if_exists(Path(pack.get_path()).replace_extension(extension), OpenMode::read);
     const bool is_usable = file && has_attributes_of_new_pack(*file, objects) &&
                            has_content_of(*file, pack, objects.get_algorithm());
     return is_usable ? std::move(file) : std::nullopt;

@@ -4,6 +4,7 @@
 
 #include "client/store/pack_writer.h"
 #include "git/chunking/chunk.h"
+#include "platform/permissions.h"
 
 namespace weir::client {
 namespace {
@@ -50,10 +51,7 @@ Path BlobPack::publish(const ObjectStore& store, const git::ObjectId& id, bool i
   file_.truncate(size_ + suffix.size());
   Path path = publish_pack(store, file_, {&entry, 1}, checksum, is_promisor);
   // Like every pack, it is read-only. Not earlier, since an interrupted download is resumed.
-  using std::filesystem::perms;
-  std::error_code ignored;
-  permissions(path, perms::owner_write | perms::group_write | perms::others_write,
-              std::filesystem::perm_options::remove, ignored);
+  try_set_permissions(path, get_file_status(file_).permissions & ~kWritePermissions);
   return path;
 }
 

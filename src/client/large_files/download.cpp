@@ -10,7 +10,7 @@
 #include "client/large_files/reflink_stream.h"
 #include "client/store/pack_reader.h"
 #include "git/chunking/chunk.h"
-#include "util/ordered_stages.h"
+#include "platform/ordered_stages.h"
 #include "wire/large_files.h"
 
 namespace weir::client {

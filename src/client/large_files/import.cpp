@@ -3,7 +3,7 @@
 #include "client/large_files/blob_pack.h"
 #include "client/store/staged_file.h"
 #include "git/chunking/chunk.h"
-#include "util/ordered_stages.h"
+#include "platform/ordered_stages.h"
 
 namespace weir::client {
 namespace {

@@ -1,9 +1,8 @@
 #include "client/large_files/local_chunks.h"
 
-#include <fcntl.h>
-#include <sys/stat.h>
-
 #include "git/chunking/chunk.h"
+#include "platform/file_status.h"
+#include "platform/file_system.h"
 #include "util/codec.h"
 
 namespace weir::client {
@@ -23,10 +22,7 @@ bool try_read_at(const File& file, uint64_t offset, MutableByteView buffer) {
 
 // False if the previous holder of the lock published the file after this process opened it.
 bool is_still_at_path(const File& file) {
-  struct stat opened{};
-  struct stat named{};
-  return ::fstat(file.get_descriptor(), &opened) == 0 &&
-         ::stat(file.get_path().c_str(), &named) == 0 && opened.st_ino == named.st_ino;
+  return is_file_at(file, file.get_path());
 }
 
 void remove_abandoned_files(const Path& directory) {
@@ -60,13 +56,13 @@ PartialDownload::PartialDownload(const ObjectStore& store, const git::ObjectId& 
   create_directories_durably(directory);
   create_directories_durably(store.get_directory() / "pack");
   remove_abandoned_files(directory);
-  pack_file_ = File::open(directory / (id.to_hex() + ".partial"), O_RDWR | O_CREAT);
+  pack_file_ = File::open(directory / (id.to_hex() + ".partial"), OpenMode::read_write_or_create);
   if (!pack_file_->try_lock() || !is_still_at_path(*pack_file_)) {
     pack_file_.reset();
     private_file_.emplace(store.get_directory() / "pack");
     return;
   }
-  sizes_file_ = File::open(directory / (id.to_hex() + ".sizes"), O_RDWR | O_CREAT);
+  sizes_file_ = File::open(directory / (id.to_hex() + ".sizes"), OpenMode::read_write_or_create);
   const Bytes sizes = read_file(sizes_file_->get_path());
   offsets_.push_back(BlobPack::get_chunks_offset(blob_size));
   for (size_t position = 0; position + sizeof(uint32_t) <= sizes.size();

@@ -3,7 +3,7 @@
 #include "client/host_store/host_store.h"
 #include "client/large_files/chunk_collector.h"
 #include "git/hasher.h"
-#include "util/ordered_stages.h"
+#include "platform/ordered_stages.h"
 #include "wire/large_files.h"
 #include "wire/protocol.h"
 

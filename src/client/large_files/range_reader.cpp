@@ -4,7 +4,7 @@
 
 #include "client/large_files/manifest_download.h"
 #include "git/chunking/chunk.h"
-#include "util/threads.h"
+#include "platform/threads.h"
 
 namespace weir::client {
 namespace {

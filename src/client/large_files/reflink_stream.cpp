@@ -1,5 +1,7 @@
 #include "client/large_files/reflink_stream.h"
 
+#include "platform/links.h"
+
 namespace weir::client {
 namespace {
 

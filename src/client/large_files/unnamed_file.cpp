@@ -1,8 +1,6 @@
 #include "client/large_files/unnamed_file.h"
 
-#include <fcntl.h>
-#include <fmt/format.h>
-#include <unistd.h>
+#include "platform/links.h"
 
 namespace weir::client {
 namespace {
@@ -29,18 +27,10 @@ class UnnamedFileStream final : public BlobStream {
 
 }  // namespace
 
-std::unique_ptr<BlobStream> open_unnamed_file(const Path& directory, mode_t mode,
+std::unique_ptr<BlobStream> open_unnamed_file(const Path& directory, Permissions mode,
                                               std::shared_ptr<const File>& result) {
-  FileDescriptor descriptor(::open(directory.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, mode));
-  if (!descriptor.is_open()) {
-    return nullptr;
-  }
-  return std::make_unique<UnnamedFileStream>(File(std::move(descriptor), directory), result);
-}
-
-bool try_link_unnamed_file(const File& file, int directory_descriptor, const char* name) {
-  const std::string source = fmt::format("/proc/self/fd/{}", file.get_descriptor());
-  return ::linkat(AT_FDCWD, source.c_str(), directory_descriptor, name, AT_SYMLINK_FOLLOW) == 0;
+  std::optional<File> file = try_create_unnamed_file(directory, mode);
+  return file ? std::make_unique<UnnamedFileStream>(std::move(*file), result) : nullptr;
 }
 
 }  // namespace weir::client

@@ -8,12 +8,9 @@
 
 namespace weir::client {
 
-// Returns a stream into a new file on the file system of `directory`, with the permissions `mode`
-// of open(2). Its commit() stores the file in `result`. Returns null if no such file can be made.
-std::unique_ptr<BlobStream> open_unnamed_file(const Path& directory, mode_t mode,
+// Returns a stream into a new file on the file system of `directory`, with the permissions `mode`.
+// Its commit() stores the file in `result`. Returns null if no such file can be made.
+std::unique_ptr<BlobStream> open_unnamed_file(const Path& directory, Permissions mode,
                                               std::shared_ptr<const File>& result);
-
-// Gives `file` the unused `name` in an open directory. Returns false if it cannot be linked there.
-bool try_link_unnamed_file(const File& file, int directory_descriptor, const char* name);
 
 }  // namespace weir::client

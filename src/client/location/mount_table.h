@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "util/file.h"
+#include "platform/file.h"
 
 namespace weir::client {
 

@@ -16,7 +16,7 @@ bool is_below(std::string_view path, std::string_view directory) {
 NestedMounts::NestedMounts(const Path& work_tree) : work_tree_(work_tree) {
   for (const VirtualWorkspace& workspace : VirtualWorkspace::list_mounted()) {
     const Path path = workspace.work_tree.lexically_relative(work_tree);
-    if (!path.empty() && path != "." && *path.begin() != "..") {
+    if (!path.empty() && path != "." && path.get_first_name() != "..") {
       paths_.push_back(path);
     }
   }
@@ -42,7 +42,7 @@ void NestedMounts::refuse_to_change(std::string_view path, const std::string& mo
   throw Error(ErrorCode::conflict,
               "cannot change {}, because another workspace is mounted at {}; run 'weir unmount' on "
               "it, then move or delete it",
-              quote_text(path), quote_text((work_tree_ / mount_path).native()));
+              quote_text(path), quote_text((work_tree_ / mount_path).string()));
 }
 
 }  // namespace weir::client

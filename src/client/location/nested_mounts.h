@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "util/file.h"
+#include "platform/file.h"
 
 namespace weir::client {
 

@@ -1,13 +1,15 @@
 #include "client/location/virtual_workspace.h"
 
-#include <fcntl.h>
-#include <unistd.h>
-
 #include <algorithm>
 #include <cstdio>
 
-#include "client/location/pinned_directory.h"
 #include "client/store/staged_file.h"
+#include "platform/file_status.h"
+#include "platform/file_system.h"
+#include "platform/links.h"
+#include "platform/permissions.h"
+#include "platform/pinned_directory.h"
+#include "platform/random.h"
 #include "util/error.h"
 #include "util/retry.h"
 #include "util/text.h"
@@ -32,7 +34,8 @@ bool is_valid_name(std::string_view name) {
 // Returns "" unless `directory`/.git is a readable regular file.
 Bytes read_git_file(const Path& directory) {
   try {
-    return is_regular_file(symlink_status(directory / ".git")) ? read_file(directory / ".git") : "";
+    return get_entry_type(directory / ".git") == FileType::regular ? read_file(directory / ".git")
+                                                                   : "";
   } catch (const std::runtime_error&) {
     return {};
   }
@@ -61,8 +64,8 @@ bool is_git_file_of_mount(ByteView content) {
 
 // Whether the .git file `content` is that of a submodule or a linked worktree of a mount.
 bool is_nested_git_file(ByteView content) {
-  return std::ranges::any_of(Path(content).parent_path(),
-                             [](const Path& name) { return is_valid_name(name.native()); });
+  return std::ranges::any_of(Path(content).parent_path().list_names(),
+                             [](const Path& name) { return is_valid_name(name.string()); });
 }
 
 std::optional<VirtualWorkspace> find_workspace(const Path& path,
@@ -81,7 +84,7 @@ std::optional<VirtualWorkspace> find_workspace(const Path& path,
       return VirtualWorkspace{canonical(directory), *name};
     }
     // A repository inside a mount, such as a submodule, belongs to that mount.
-    if (mounted.empty() && exists(symlink_status(directory / ".git", error))) {
+    if (mounted.empty() && try_get_entry_type(directory / ".git") != FileType::absent) {
       break;
     }
   }
@@ -91,11 +94,11 @@ std::optional<VirtualWorkspace> find_workspace(const Path& path,
 // The descriptor keeps the answers consistent while another process mounts or unmounts.
 std::optional<Path> try_find_git_directory(const VirtualWorkspace& workspace) {
   const PinnedDirectory root(workspace.work_tree);
-  if (::access(root.get_path().c_str(), X_OK) != 0 && errno == EACCES) {
+  if (is_entry_denied(root.get_path())) {
     throw Error(ErrorCode::permission_denied,
                 "only the user who mounted {} can enter it; run the job with that user's id and "
                 "group, or map them to the job's in a user namespace",
-                quote_text(workspace.work_tree.native()));
+                quote_text(workspace.work_tree.string()));
   }
   const bool is_mounted = !parse_name(read_git_file(root.get_path()), kMarkerPrefix);
   if (!is_mounted && is_directory(root.get_path() / workspace.name)) {
@@ -106,15 +109,15 @@ std::optional<Path> try_find_git_directory(const VirtualWorkspace& workspace) {
     return std::nullopt;
   }
   std::error_code absent;
-  if (!is_mounted && hard_link_count(outer / kMarkerLink, absent) > 1 && !absent &&
+  if (!is_mounted && count_hard_links(outer / kMarkerLink) > 1 &&
       !equivalent(outer / kMarkerLink, root.get_path() / ".git", absent)) {
     if (!exists(outer / kMarkerLink)) {
-      return std::nullopt;  // An unmount has moved `outer` since hard_link_count().
+      return std::nullopt;  // An unmount has moved `outer` since its links were counted.
     }
     throw Error(ErrorCode::conflict,
                 "{} is a copy without a Git directory, and {} belongs to the original; run 'weir "
                 "unmount' on the original, and copy it again",
-                quote_text(workspace.work_tree.native()), quote_text(outer.native()));
+                quote_text(workspace.work_tree.string()), quote_text(outer.string()));
   }
   return outer;
 }
@@ -123,7 +126,7 @@ std::optional<Path> try_find_git_directory(const VirtualWorkspace& workspace) {
 
 VirtualWorkspace VirtualWorkspace::create(const Path& work_tree) {
   for (const Path& path : list_directory(work_tree)) {
-    if (is_valid_name(path.filename().native())) {
+    if (is_valid_name(path.filename().string())) {
       remove_file(path);  // The marker of an interrupted call.
     }
   }
@@ -132,9 +135,7 @@ VirtualWorkspace VirtualWorkspace::create(const Path& work_tree) {
   const Path git_dir = work_tree / ".git";
   const Path marker = workspace.get_inner_git_directory();
   write_file_atomically(marker, fmt::format("{}{}\n", kMarkerPrefix, workspace.name));
-  if (::renameat2(AT_FDCWD, marker.c_str(), AT_FDCWD, git_dir.c_str(), RENAME_EXCHANGE) != 0) {
-    throw_system_error("exchange a file with", quote_text(git_dir.native()));
-  }
+  exchange_entries(marker, git_dir);
   sync_directory(work_tree);
   return workspace;
 }
@@ -145,9 +146,9 @@ void VirtualWorkspace::restore_marker(const Path& work_tree) {
     return;
   }
   std::filesystem::directory_iterator entries(work_tree, error);
-  const Path git_dir = entries != end(entries) ? entries->path() : Path();
-  if (is_valid_name(git_dir.filename().native()) && entries.increment(error) == end(entries) &&
-      hard_link_count(git_dir / kMarkerLink, error) == 1) {
+  const Path git_dir = entries != end(entries) ? Path(entries->path()) : Path();
+  if (is_valid_name(git_dir.filename().string()) && entries.increment(error) == end(entries) &&
+      count_hard_links(git_dir / kMarkerLink) == 1) {
     create_hard_link(git_dir / kMarkerLink, work_tree / ".git");
     sync_directory(work_tree);
   }
@@ -194,7 +195,7 @@ Path VirtualWorkspace::find_git_directory() const {
               "the Git directory {} of {} is neither in it nor beside it; if you moved the "
               "workspace, move that directory beside it. A container needs a recursive bind mount "
               "of the workspace's parent. If it was deleted, run 'weir unmount --force'",
-              name, quote_text(work_tree.native()));
+              name, quote_text(work_tree.string()));
 }
 
 Path VirtualWorkspace::find_git_directory_from_outside() const {
@@ -231,6 +232,12 @@ std::optional<std::string> route_through_parent_link(ByteView content,
                      content.substr(offset + kParent.size()));
 }
 
+bool is_outer_git_directory_name(std::string_view name) {
+  return name.starts_with(kNamePrefix) &&
+         name.size() == kNamePrefix.size() + 2 * kNameRandomBytes &&
+         name.find_first_not_of("0123456789abcdef", kNamePrefix.size()) == std::string_view::npos;
+}
+
 std::string get_outer_git_directory_pattern() {
   std::string pattern(kNamePrefix);
   for (size_t index = 0; index < 2 * kNameRandomBytes; ++index) {
@@ -241,16 +248,16 @@ std::string get_outer_git_directory_pattern() {
 
 void check_not_copy_of_mount(const Path& path) {
   Path directory = path;
-  std::error_code error;
-  while (directory.has_relative_path() && (!exists(symlink_status(directory / ".git", error)) ||
-                                           is_nested_git_file(read_git_file(directory)))) {
+  while (directory.has_relative_path() &&
+         (try_get_entry_type(directory / ".git") == FileType::absent ||
+          is_nested_git_file(read_git_file(directory)))) {
     directory = directory.parent_path();
   }
   if (is_git_file_of_mount(read_git_file(directory)) && !VirtualWorkspace::find(directory)) {
     throw Error(ErrorCode::invalid_input,
                 "{} is a copy of the files of a mounted workspace, and has no repository; run "
                 "'weir unmount' on the original, and copy it again",
-                quote_text(directory.native()));
+                quote_text(directory.string()));
   }
 }
 

@@ -64,6 +64,8 @@ struct VirtualWorkspace {
 
 // A pattern in the syntax of .gitignore that matches the Git directory of any virtual workspace.
 std::string get_outer_git_directory_pattern();
+// Whether that pattern matches the file name `name`.
+bool is_outer_git_directory_name(std::string_view name);
 
 // Throws invalid_input, with the remedy, if the absolute `path` is in a copy of a mount's files.
 // That includes a submodule or a linked worktree in it, whose .git file may lead to the original.

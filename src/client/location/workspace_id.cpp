@@ -1,13 +1,12 @@
 #include "client/location/workspace_id.h"
 
-#include <fcntl.h>
-#include <sys/stat.h>
-
 #include <deque>
 #include <ranges>
 
 #include "client/location/mount_table.h"
 #include "client/location/virtual_workspace.h"
+#include "platform/file_status.h"
+#include "platform/file_system.h"
 #include "util/error.h"
 
 namespace weir::client {
@@ -19,24 +18,14 @@ namespace fs = std::filesystem;
 constexpr size_t kMaxSearchedEntryCount = 50'000;
 constexpr size_t kMaxSearchedMountCount = 32;
 
-// It starts no automount, and asks no network or FUSE file system.
-std::optional<struct statx> read_cached_status(const Path& path) {
-  struct statx status{};
-  return ::statx(AT_FDCWD, path.c_str(), AT_NO_AUTOMOUNT | AT_STATX_DONT_SYNC,
-                 STATX_INO | STATX_BTIME, &status) == 0
-             ? std::optional(status)
-             : std::nullopt;
-}
-
-std::optional<std::pair<uint32_t, uint32_t>> read_device(const Path& path) {
-  const std::optional<struct statx> status = read_cached_status(path);
-  return status ? std::optional(std::pair(status->stx_dev_major, status->stx_dev_minor))
-                : std::nullopt;
+std::optional<uint64_t> read_device(const Path& path) {
+  const std::optional<LastingFileId> file = try_get_cached_file_id(path);
+  return file ? std::optional(file->id.device) : std::nullopt;
 }
 
 // Returns `path` or its nearest ancestor that exists.
 Path find_existing_ancestor(Path path) {
-  while (path.has_relative_path() && !read_cached_status(path)) {
+  while (path.has_relative_path() && !try_get_cached_file_id(path)) {
     path = path.parent_path();
   }
   return path;
@@ -60,14 +49,14 @@ std::optional<Path> find_nearby_directory(const Path& start,
     if (is_match(directory)) {
       return directory;
     }
-    const bool is_repository = exists(symlink_status(directory / ".git", error));
+    const bool is_repository = try_get_entry_type(directory / ".git") != FileType::absent;
     const bool is_ancestor = directory == ancestor;
     for (fs::directory_iterator entry(directory, error);
          (is_ancestor || !is_repository) && entry != fs::directory_iterator() &&
          entry_count < kMaxSearchedEntryCount;
          entry.increment(error), ++entry_count) {
       if (!entry->is_symlink(error) && entry->is_directory(error) &&
-          entry->path() != previous_ancestor) {
+          Path(entry->path()) != previous_ancestor) {
         queue.push_back(entry->path());
       }
     }
@@ -79,7 +68,7 @@ std::optional<Path> find_nearby_directory(const Path& start,
   return std::nullopt;
 }
 
-std::optional<std::pair<uint32_t, uint32_t>> read_nearest_device(const Path& path) {
+std::optional<uint64_t> read_nearest_device(const Path& path) {
   return read_device(find_existing_ancestor(path));
 }
 
@@ -101,10 +90,10 @@ std::optional<Path> find_directory_on_other_file_systems(
 
 // A device number is no part of an id, because a reboot may change it.
 std::string read_file_id(const Path& path) {
-  const std::optional<struct statx> status = read_cached_status(path);
-  return status ? fmt::format("{}-{}.{:09}", status->stx_ino, status->stx_btime.tv_sec,
-                              status->stx_btime.tv_nsec)
-                : "";
+  const std::optional<LastingFileId> file = try_get_cached_file_id(path);
+  return file ? fmt::format("{}-{}.{:09}", file->id.inode, file->creation_time.seconds,
+                            file->creation_time.nanoseconds)
+              : "";
 }
 
 std::string read_workspace_id(const Path& work_tree) {
@@ -147,7 +136,7 @@ std::optional<Path> search_for_workspace(const std::string& id, const Path& last
   const Path start = find_existing_ancestor(last_path.parent_path());
   std::error_code removed;
   return find_nearby_directory(canonical(start, removed), [&](const Path& directory) {
-    return exists(symlink_status(directory / ".git", removed)) &&
+    return try_get_entry_type(directory / ".git") != FileType::absent &&
            read_workspace_id(directory) == id;
   });
 }

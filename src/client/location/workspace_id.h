@@ -5,7 +5,7 @@
 
 #include <absl/functional/function_ref.h>
 
-#include "util/file.h"
+#include "platform/file.h"
 
 namespace weir::client {
 
@@ -29,7 +29,7 @@ std::optional<Path> find_nearby_directory(const Path& start,
                                           absl::FunctionRef<bool(const Path&)> is_match);
 
 // Returns the major and minor device number of `path`, or of its nearest ancestor that exists.
-std::optional<std::pair<uint32_t, uint32_t>> read_nearest_device(const Path& path);
+std::optional<uint64_t> read_nearest_device(const Path& path);
 
 // Repeats find_nearby_directory() from the roots of a bounded number of local file systems, other
 // than that of `excluded_path`, which may be absent.

@@ -63,7 +63,7 @@ std::optional<GitDirectory> try_open_worktree(const Path& work_tree, const Path&
 // A clean spares the Git directory.
 bool is_in_clean_scope(const GitDirectory& directory, const Path& work_tree) {
   const Path path = work_tree.lexically_relative(directory.work_tree);
-  return !path.empty() && *path.begin() != ".." && *path.begin() != ".git";
+  return !path.empty() && path.get_first_name() != ".." && path.get_first_name() != ".git";
 }
 
 }  // namespace

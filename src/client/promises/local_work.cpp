@@ -14,6 +14,7 @@
 #include "git/commit.h"
 #include "git/object_walk.h"
 #include "git/tree_diff.h"
+#include "platform/file_status.h"
 #include "util/algorithm.h"
 #include "util/text.h"
 
@@ -197,9 +198,9 @@ class LocalWorkFinder {
     }
     // Only a running mount can write its pending index. The mounted commits cover what it shows.
     // Following the link makes a mount replace it, if it can.
-    if (std::error_code error;
-        is_symlink(git_directory / "index", error) &&
-        (!exists(git_directory / "index", error) || is_symlink(git_directory / "index", error))) {
+    if (std::error_code error; try_get_entry_type(git_directory / "index") == FileType::link &&
+                               (!exists(git_directory / "index", error) ||
+                                try_get_entry_type(git_directory / "index") == FileType::link)) {
       return;
     }
     GitDirectory worktree = repository_.get_directory();

@@ -370,7 +370,7 @@ std::optional<std::chrono::seconds> read_retention(const GitDirectory& directory
 Path register_workspace(const LocalRepository& repository) {
   // Git starts a remote helper at the top of the working tree.
   const Path& known_work_tree = repository.get_directory().work_tree;
-  Path work_tree = known_work_tree.empty() ? std::filesystem::current_path() : known_work_tree;
+  Path work_tree = known_work_tree.empty() ? get_current_directory() : known_work_tree;
   WorkspaceRegistry::open_workspaces().add_workspace(work_tree);
   return work_tree;
 }

@@ -12,8 +12,8 @@
 #include "git/delta.h"
 #include "git/pack_stream.h"
 #include "git/tree.h"
-#include "util/ordered_stages.h"
-#include "util/threads.h"
+#include "platform/ordered_stages.h"
+#include "platform/threads.h"
 
 namespace weir::client {
 namespace {

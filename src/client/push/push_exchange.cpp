@@ -1,14 +1,9 @@
 #include "client/push/push_exchange.h"
 
-#include <poll.h>
-#include <sys/mman.h>
-#include <sys/syscall.h>
-#include <unistd.h>
-
-#include <thread>
-
 #include "client/push/push_exchange.pb.h"
-#include "util/environment.h"
+#include "platform/environment.h"
+#include "platform/permissions.h"
+#include "platform/process.h"
 #include "util/schema.h"
 
 namespace weir::client {
@@ -24,16 +19,16 @@ proto::PushExchange read_message(const Path& path) {
 
 PushExchange::PushExchange(const GitDirectory& directory,
                            const std::vector<std::string>& ref_prefixes)
-    : file_(FileDescriptor(::memfd_create("push", MFD_CLOEXEC)), "the report of the push") {
+    : file_(File::create_in_memory("the report of the push")) {
   proto::PushExchange message;
   message.set_git_dir(directory.git_dir);
-  message.set_command_pid(::getpid());
+  message.set_command_pid(get_process_id());
   message.mutable_ref_prefixes()->Add(ref_prefixes.begin(), ref_prefixes.end());
   file_.write(message.SerializeAsString());
 }
 
 std::string PushExchange::get_environment_variable() const {
-  return fmt::format("{}=/proc/{}/fd/{}", kVariableName, ::getpid(), file_.get_descriptor());
+  return fmt::format("{}={}", kVariableName, get_path_for_descendants(file_).string());
 }
 
 PushReport PushExchange::read_report() const {
@@ -58,7 +53,7 @@ PushReport PushExchange::read_report() const {
 
 std::optional<PushResultWriter> PushResultWriter::find(const GitDirectory& directory) {
   const std::optional<std::string> path = find_environment_variable(kVariableName);
-  if (!path || ::access(path->c_str(), R_OK | W_OK) != 0 ||
+  if (!path || !is_readable_and_writable(*path) ||
       read_message(*path).git_dir() != directory.git_dir) {
     return std::nullopt;
   }
@@ -66,15 +61,7 @@ std::optional<PushResultWriter> PushResultWriter::find(const GitDirectory& direc
 }
 
 void PushResultWriter::exit_with_command() const {
-  const auto process =
-      static_cast<int>(::syscall(SYS_pidfd_open, read_message(path_).command_pid(), 0));
-  if (process >= 0) {
-    std::thread([process] {
-      pollfd request{.fd = process, .events = POLLIN};
-      TEMP_FAILURE_RETRY(::poll(&request, 1, -1));
-      std::_Exit(EXIT_FAILURE);
-    }).detach();
-  }
+  exit_with_process(static_cast<ProcessId>(read_message(path_).command_pid()));
 }
 
 std::vector<std::string> PushResultWriter::take_ref_prefixes() const {

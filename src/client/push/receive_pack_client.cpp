@@ -6,6 +6,7 @@
 #include "client/push/released_locks.h"
 #include "client/push/unanswered_pushes.h"
 #include "git/pkt_line.h"
+#include "platform/random.h"
 #include "util/text.h"
 #include "wire/protocol.h"
 #include "wire/submit.h"

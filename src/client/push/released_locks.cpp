@@ -280,7 +280,7 @@ Locations find_unsent_edits(LocalRepository& repository, ObjectFetcher& fetcher,
   Locations locations;
   for (const auto& [path, root] : find_uncommitted_edits(repository, fetcher, paths)) {
     locations.emplace(path, "an uncommitted edit in " +
-                                (root.empty() ? "the working tree" : quote_text(root.native())));
+                                (root.empty() ? "the working tree" : quote_text(root.string())));
   }
   for (const std::string& path : list_stashed_edits(repository, fetcher, paths)) {
     locations.emplace(path, "an uncommitted edit in a stash");

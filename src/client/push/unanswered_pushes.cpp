@@ -1,10 +1,8 @@
 #include "client/push/unanswered_pushes.h"
 
-#include <fcntl.h>
-#include <sys/file.h>
-#include <unistd.h>
-
 #include "client/store/staged_file.h"
+#include "platform/file_system.h"
+#include "platform/permissions.h"
 #include "util/text.h"
 #include "wire/submit.h"
 
@@ -21,7 +19,7 @@ Path get_record_path(const LocalRepository& repository, uint64_t nonce) {
 
 // A reader locks only a file that has content, so this lock is free.
 File record_unanswered_push(const LocalRepository& repository, uint64_t nonce) {
-  File file = File::open(get_record_path(repository, nonce), O_WRONLY | O_CREAT | O_EXCL);
+  File file = File::open(get_record_path(repository, nonce), OpenMode::create_new);
   file.try_lock();
   file.write(repository.get_remote_name());
   return file;
@@ -37,12 +35,12 @@ std::vector<uint64_t> list_unanswered_pushes(const LocalRepository& repository) 
     try {
       if (nonce && nonces.size() < wire::kMaxCancelledPushCount &&
           read_file(path) == repository.get_remote_name() &&
-          ::flock(File::open(path, O_RDONLY).get_descriptor(), LOCK_SH | LOCK_NB) == 0) {
+          File::open(path, OpenMode::read).try_lock(LockMode::shared)) {
         nonces.push_back(*nonce);
       }
     } catch (const Error& error) {
       // Its push has just ended, or it is another user's.
-      if (error.get_code() != ErrorCode::not_found && ::access(path.c_str(), R_OK) == 0) {
+      if (error.get_code() != ErrorCode::not_found && is_readable(path)) {
         throw;
       }
     }
@@ -52,8 +50,7 @@ std::vector<uint64_t> list_unanswered_pushes(const LocalRepository& repository) 
 
 void erase_unanswered_pushes(const LocalRepository& repository, std::span<const uint64_t> nonces) {
   for (const uint64_t nonce : nonces) {
-    std::error_code ignored;
-    std::filesystem::remove(get_record_path(repository, nonce), ignored);
+    try_remove_file(get_record_path(repository, nonce));
   }
 }
 

@@ -1,13 +1,12 @@
 #include "client/remote_helper/helper.h"
 
-#include <unistd.h>
-
 #include <iostream>
 
 #include "client/remote_helper/messages.h"
 #include "client/remote_helper/push_bridge.h"
 #include "client/remote_helper/upload_pack_bridge.h"
 #include "net/address.h"
+#include "platform/process.h"
 #include "util/text.h"
 
 namespace weir::client {
@@ -72,7 +71,7 @@ class RemoteHelper {
   // Git sends no packet before the advertisement, so std::cin has buffered none.
   void serve_upload_pack() {
     reply("\n");
-    File input(FileDescriptor(::dup(STDIN_FILENO)), "standard input");
+    File input = open_standard_input();
     UploadPackBridge(repository_, fetcher_, progress_, output_).serve(input);
   }
 
@@ -80,7 +79,7 @@ class RemoteHelper {
   LocalRepository& repository_;
   ObjectFetcher fetcher_{repository_, progress_};
   PushBridge push_bridge_;
-  File output_file_{FileDescriptor(::dup(STDOUT_FILENO)), "standard output"};
+  File output_file_ = open_standard_output();
   BufferedSink output_{output_file_};
 };
 

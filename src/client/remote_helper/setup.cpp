@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "client/workspace/sparse/selection.h"
+#include "platform/process.h"
 
 namespace weir::client {
 namespace {
@@ -15,12 +16,11 @@ std::string get_vcs_key(std::string_view remote_name) {
 }
 
 std::string make_fallback_alias() {
-  std::error_code ignored;  // Without /proc, the alias finds no program and uses Git's transport.
-  const Path program =
-      std::filesystem::read_symlink("/proc/self/exe", ignored).replace_filename("git-remote-weir");
+  // If the location is unknown, the alias finds no program and uses Git's transport.
+  const Path program = find_sibling_program("git-remote-weir").value_or("/git-remote-weir");
   return fmt::format(
       R"(!f() {{ p='{}'; if test -x "$p"; then exec "$p" "$@"; fi; exec git remote-http "$@"; }}; f)",
-      absl::StrReplaceAll(("/" / program).native(), {{"'", R"('\'')"}}));
+      absl::StrReplaceAll(program.string(), {{"'", R"('\'')"}}));
 }
 
 // Returns those that `config` lacks.

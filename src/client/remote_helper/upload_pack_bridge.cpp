@@ -1,8 +1,5 @@
 #include "client/remote_helper/upload_pack_bridge.h"
 
-#include <poll.h>
-#include <unistd.h>
-
 #include <algorithm>
 
 #include "client/fetch/checked_fetch.h"
@@ -16,6 +13,7 @@
 #include "client/store/shallow_file.h"
 #include "client/transport/retry_policy.h"
 #include "git/filter.h"
+#include "platform/process.h"
 #include "util/algorithm.h"
 #include "util/retry.h"
 #include "util/text.h"
@@ -28,11 +26,6 @@ constexpr ByteView kResponseEndPacket = "0002";
 // Applies only if the boundary stays and another process has inherited Git's end of the pipe.
 constexpr std::chrono::minutes kPackStoreTimeout{30};
 constexpr Milliseconds kPackStorePollInterval{10};
-
-bool is_output_closed() {
-  pollfd output{.fd = STDOUT_FILENO};
-  return ::poll(&output, 1, 0) > 0;
-}
 
 std::string normalize_filter(std::string_view spec) {
   return spec.empty() ? "" : git::ObjectFilter::parse(spec).to_spec();
@@ -342,7 +335,7 @@ void UploadPackBridge::copy_deepened_history() {
   std::vector<git::ObjectId> boundary;
   poll_until(
       [&] {
-        const bool is_finished = is_output_closed();
+        const bool is_finished = is_standard_output_closed();
         boundary = read_shallow_boundary(repository_.get_directory());
         return is_finished || !std::ranges::includes(boundary, deepened_boundary_);
       },

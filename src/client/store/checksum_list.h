@@ -4,7 +4,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include "util/file.h"
+#include "platform/file.h"
 
 namespace weir::client {
 

@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "util/file.h"
+#include "platform/file.h"
 
 namespace weir::client {
 

@@ -3,14 +3,13 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
-#include <fcntl.h>
-#include <sys/stat.h>
 
 #include <algorithm>
 #include <charconv>
 
 #include "client/store/git_command.h"
 #include "client/store/lock_file.h"
+#include "platform/file_system.h"
 #include "util/error.h"
 #include "util/text.h"
 
@@ -96,10 +95,10 @@ std::string format_sections(const std::vector<ConfigChange>& changes) {
 // Git edits a copy, because it neither syncs the file nor recovers its lock after a crash. New keys
 // are appended here, which saves a process for each.
 Bytes edit_config(const Path& path, const Config& old_config, std::vector<ConfigChange> changes) {
-  const Path copy = path.native() + ".weir";
+  const Path copy = path.string() + ".weir";
   remove_file(copy);
-  remove_file(copy.native() + ".lock");
-  write_file(copy, read_file_if_exists(path).value_or(""), S_IRUSR | S_IWUSR);
+  remove_file(copy.string() + ".lock");
+  write_file(copy, read_file_if_exists(path).value_or(""), kPrivatePermissions);
   for (auto& [key, values] : changes) {
     if (old_config.get_all(key).empty()) {
       continue;
@@ -202,13 +201,13 @@ std::optional<bool> try_parse_config_bool(std::string_view text) {
 }
 
 SharingRule get_sharing_rule(const Config& config) {
-  constexpr mode_t kGroupBits = 0660;
-  constexpr mode_t kEverybodyBits = 0664;
+  constexpr Permissions kGroupBits = 0660;
+  constexpr Permissions kEverybodyBits = 0664;
   const std::string value = config.get_string("core.sharedRepository").value_or("umask");
   if (value == "all" || value == "world" || value == "everybody" || value == "2") {
     return {.bits = kEverybodyBits};
   }
-  mode_t mode = 0;
+  Permissions mode = 0;
   const char* const end = value.data() + value.size();
   if (std::from_chars(value.data(), end, mode, 8).ptr == end && (mode & 0600) == 0600) {
     return {.bits = mode & 0666, .is_exact = true};
@@ -248,9 +247,7 @@ void update_config(const GitDirectory& directory, const std::vector<ConfigChange
 
 void sync_config(const GitDirectory& directory) {
   for (const char* name : {"config", "config.worktree"}) {
-    if (const auto file = File::open_if_exists(directory.common_dir / name, O_RDONLY)) {
-      file->sync();
-    }
+    sync_entry_if_exists(directory.common_dir / name);
   }
   sync_directory(directory.common_dir);
 }

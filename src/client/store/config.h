@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "client/store/git_directory.h"
-#include "util/shared_permissions.h"
+#include "platform/shared_permissions.h"
 
 namespace weir::client {
 

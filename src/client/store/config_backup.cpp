@@ -3,15 +3,16 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
-#include <fcntl.h>
-#include <sys/stat.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <array>
 
 #include "client/store/lock_file.h"
-#include "util/environment.h"
+#include "platform/environment.h"
+#include "platform/file_status.h"
+#include "platform/file_system.h"
+#include "platform/permissions.h"
+#include "platform/process.h"
 #include "util/error.h"
 #include "util/text.h"
 
@@ -27,7 +28,7 @@ std::array<Path, 2> list_config_paths(const GitDirectory& directory) {
 
 // The backup is the result of read_boot_line(), followed by the file's content.
 Path get_backup_path(const Path& path) {
-  return path.parent_path() / ("weir-saved-" + path.filename().native());
+  return path.parent_path() / ("weir-saved-" + path.filename().string());
 }
 
 Bytes read_first_line(const Path& path) {
@@ -36,7 +37,7 @@ Bytes read_first_line(const Path& path) {
 }
 
 Bytes read_boot_line() {
-  return read_first_line("/proc/sys/kernel/random/boot_id") + '\n';
+  return read_boot_id() + '\n';
 }
 
 bool is_certainly_damaged(const Path& path, ByteView content) {
@@ -125,7 +126,7 @@ void back_up_file(const GitDirectory& directory, const Path& path) {
   const Bytes backup = read_boot_line() + redact_credentials(*content);
   if (!is_certainly_damaged(path, *content) && read_file_if_exists(backup_path) != backup) {
     directory.check_not_moved();
-    StagedFile staged(directory.get_weir_directory() / "locks", S_IRUSR | S_IWUSR);
+    StagedFile staged(directory.get_weir_directory() / "locks", kPrivatePermissions);
     staged.get_file().write(backup);
     staged.get_file().sync();
     staged.rename_to(backup_path);
@@ -135,8 +136,7 @@ void back_up_file(const GitDirectory& directory, const Path& path) {
 
 // Returns the content of the backup if the file at `path` is damaged.
 std::optional<Bytes> find_replacement(const Path& path) {
-  struct stat status{};
-  if (::stat(path.c_str(), &status) != 0 || status.st_uid != ::geteuid()) {
+  if (const auto status = try_get_file_status(path); !status || !is_owned_by_user(*status)) {
     return std::nullopt;
   }
   const Bytes content = read_file(path);
@@ -161,17 +161,17 @@ void restore_file(const GitDirectory& directory, const Path& path) {
   LockSet locks(directory);
   locks.acquire(path);
   if (const std::optional<Bytes> content = find_replacement(path)) {
-    const Path damaged_path = path.native() + ".damaged";
-    write_file(damaged_path, read_file(path), S_IRUSR | S_IWUSR);
+    const Path damaged_path = path.string() + ".damaged";
+    write_file(damaged_path, read_file(path), kPrivatePermissions);
     locks.replace_file(path, *content);
     back_up_file(directory, path);
     fmt::print(
         stderr,
         "weir: warning: {} was damaged, as by a power loss, and was restored as the last "
         "weir command saw it; repeat any later change{}. The damaged file is {}\n",
-        quote_text(path.native()),
+        quote_text(path.string()),
         content->find(kOmissionComment) == Bytes::npos ? "" : ", and add its credentials again",
-        quote_text(damaged_path.native()));
+        quote_text(damaged_path.string()));
   }
 }
 
@@ -208,7 +208,7 @@ void restore_damaged_config_above(const Path& start_directory) {
     directory = directory.parent_path();
   }
   const Path entry = directory / ".git";
-  if (find_environment_variable("GIT_DIR") || ::access(entry.c_str(), R_OK) != 0) {
+  if (find_environment_variable("GIT_DIR") || !is_readable(entry)) {
     return;
   }
   if (is_directory(entry, error)) {

@@ -11,6 +11,8 @@
 //
 // The files are *proven* if the marker has no error byte, and the page cache has survived: a
 // process holds the lock, or the mount is writable and has the boot id and mount id of the marker.
+//
+// It needs Linux. Another system refuses `skips_flush`, so its files are always proven.
 
 #pragma once
 

@@ -1,11 +1,9 @@
 #include "client/store/git_command.h"
 
-#include <sys/mman.h>
-
 #include <algorithm>
 #include <array>
 
-#include "util/child_process.h"
+#include "platform/child_process.h"
 #include "util/error.h"
 #include "util/text.h"
 
@@ -37,7 +35,7 @@ bool GitResult::reports_full_disk() const {
 }
 
 GitResult try_run_git(const Path& directory, const GitCommand& command) {
-  const File error_file(FileDescriptor(::memfd_create("stderr", MFD_CLOEXEC)), "Git's messages");
+  const File error_file = File::create_in_memory("Git's messages");
   ProcessOptions options{
       .arguments = {"git"},
       .added_environment = command.added_environment,
@@ -58,7 +56,7 @@ GitResult try_run_git(const GitDirectory& directory, const GitCommand& command) 
   bound.arguments.insert(bound.arguments.begin(), directory.global_options.begin(),
                          directory.global_options.end());
   std::ranges::copy(directory.added_environment, std::back_inserter(bound.added_environment));
-  bound.added_environment.push_back("GIT_DIR=" + directory.git_dir.native());
+  bound.added_environment.push_back("GIT_DIR=" + directory.git_dir.string());
   // They would change the meaning of the command's own pathspecs.
   for (const char* mode : {"LITERAL", "GLOB", "NOGLOB", "ICASE"}) {
     bound.added_environment.push_back(fmt::format("GIT_{}_PATHSPECS", mode));
@@ -70,7 +68,7 @@ GitResult try_run_git(const GitDirectory& directory, const GitCommand& command) 
     bound.added_environment.emplace_back("GIT_INDEX_FILE");
   }
   if (!directory.work_tree.empty()) {
-    bound.added_environment.push_back("GIT_WORK_TREE=" + directory.work_tree.native());
+    bound.added_environment.push_back("GIT_WORK_TREE=" + directory.work_tree.string());
   }
   return try_run_git(directory.work_tree, bound);
 }

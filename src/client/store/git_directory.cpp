@@ -1,12 +1,13 @@
 #include "client/store/git_directory.h"
 
 #include <absl/strings/str_split.h>
-#include <fcntl.h>
-#include <sys/stat.h>
 
 #include "client/store/git_command.h"
 #include "git/ref_name.h"
-#include "util/environment.h"
+#include "platform/environment.h"
+#include "platform/file_status.h"
+#include "platform/file_system.h"
+#include "platform/permissions.h"
 #include "util/error.h"
 #include "util/text.h"
 
@@ -24,28 +25,24 @@ std::vector<std::string> list_location_variables() {
   };
   if (mentions("not a git repository") || mentions("must be run in a work tree")) {
     throw Error(ErrorCode::not_found, "no working tree of a Git repository is at or above {}",
-                quote_text(start_directory.native()));
+                quote_text(start_directory.string()));
   }
   throw Error(mentions("safe.directory") ? ErrorCode::permission_denied : ErrorCode::invalid_input,
-              "Git cannot open the repository at {}: {}", quote_text(start_directory.native()),
+              "Git cannot open the repository at {}: {}", quote_text(start_directory.string()),
               result.describe_errors());
 }
 
 std::shared_ptr<const File> open_directory(const Path& path) {
-  return std::make_shared<File>(File::open(path, O_PATH | O_DIRECTORY));
+  return std::make_shared<File>(open_directory_reference(path));
 }
 
 // Both are read now, since overlayfs may give an unmoved directory another inode number.
 void check_same_directory(const File* opened, const Path& path) {
-  struct stat expected{};
-  struct stat actual{};
-  if (opened != nullptr &&
-      (::fstat(opened->get_descriptor(), &expected) != 0 || ::stat(path.c_str(), &actual) != 0 ||
-       expected.st_dev != actual.st_dev || expected.st_ino != actual.st_ino)) {
+  if (opened != nullptr && !is_file_at(*opened, path)) {
     throw Error(ErrorCode::conflict,
                 "{} was moved or deleted during the command; run it again at the workspace's "
                 "present path",
-                quote_text(opened->get_path().native()));
+                quote_text(opened->get_path().string()));
   }
 }
 
@@ -66,7 +63,7 @@ GitDirectory query_directory(const Path& start_directory, std::vector<std::strin
   if (lines.size() != (has_work_tree ? 4U : 3U)) {
     throw Error(ErrorCode::invalid_input,
                 "weir needs Git 2.31 or later, and no line feed in the path {}",
-                quote_text(start_directory.native()));
+                quote_text(start_directory.string()));
   }
   return {.work_tree = has_work_tree ? lines[3] : "",
           .git_dir = lines[1],
@@ -82,7 +79,7 @@ GitDirectory query_directory(const Path& start_directory, std::vector<std::strin
 void check_nearest_workspace_found(const Path& start_directory, const GitDirectory& found) {
   std::error_code error;
   const auto has_git_entry = [&](const Path& path) {
-    return exists(symlink_status(path / ".git", error));
+    return try_get_entry_type(path / ".git") != FileType::absent;
   };
   Path directory = weakly_canonical(start_directory, error);
   while (!has_git_entry(directory) && directory.has_relative_path()) {
@@ -95,14 +92,14 @@ void check_nearest_workspace_found(const Path& start_directory, const GitDirecto
   if (!is_regular_file(nearest, error) && !equivalent(nearest, found.git_dir, error)) {
     throw Error(ErrorCode::corruption,
                 "{} is no valid repository, so Git would use {}; repair or delete the first",
-                quote_text(nearest.native()), quote_text(found.git_dir.native()));
+                quote_text(nearest.string()), quote_text(found.git_dir.string()));
   }
   if (!find_environment_variable("GIT_WORK_TREE") && has_git_entry(found.work_tree) &&
       !equivalent(directory, found.work_tree, error)) {
     throw Error(ErrorCode::conflict,
                 "core.worktree leads from {} to the files of the workspace {}, as in a copy of it; "
                 "run the command there, or clone again",
-                quote_text(directory.native()), quote_text(found.work_tree.native()));
+                quote_text(directory.string()), quote_text(found.work_tree.string()));
   }
 }
 
@@ -117,8 +114,8 @@ void check_not_copied_worktree(const GitDirectory& directory) {
     throw Error(ErrorCode::conflict,
                 "{} uses the HEAD and the index of the worktree {}, as a copy of it does; create "
                 "its own with 'git worktree add'",
-                quote_text(directory.work_tree.native()),
-                quote_text(recorded.parent_path().lexically_normal().native()));
+                quote_text(directory.work_tree.string()),
+                quote_text(recorded.parent_path().lexically_normal().string()));
   }
 }
 
@@ -127,10 +124,10 @@ void check_not_copied_worktree(const GitDirectory& directory) {
 GitDirectory GitDirectory::create(const Path& work_tree, git::HashAlgorithm algorithm,
                                   std::string_view head_ref) {
   git::check_ref_name(head_ref);
-  const Path root = std::filesystem::weakly_canonical(absolute(work_tree));
+  const Path root = weakly_canonical(absolute(work_tree));
   const Path git_dir = root / ".git";
   if (std::filesystem::exists(git_dir)) {
-    throw Error(ErrorCode::conflict, "{} already exists", quote_text(git_dir.native()));
+    throw Error(ErrorCode::conflict, "{} already exists", quote_text(git_dir.string()));
   }
   create_directories_durably(root);
   GitCommand command{.arguments = {"-c", "core.preferSymlinkRefs=false", "init", "--quiet",
@@ -144,12 +141,13 @@ GitDirectory GitDirectory::create(const Path& work_tree, git::HashAlgorithm algo
     throw Error(is_disk_full ? ErrorCode::io_failure : error.get_code(), "{}", error.what());
   }
   // Git syncs none of this.
-  File::open(git_dir / "config", O_RDONLY).sync();
+  sync_file(git_dir / "config");
   sync_directory(git_dir / "objects");
   sync_directory(git_dir / "refs");
-  const auto permissions = std::filesystem::status(git_dir / "HEAD").permissions();
+  const Permissions permissions =
+      get_file_status(File::open(git_dir / "HEAD", OpenMode::read)).permissions;
   write_file_atomically(git_dir / "HEAD", fmt::format("ref: {}\n", head_ref));
-  std::filesystem::permissions(git_dir / "HEAD", permissions);
+  set_permissions(git_dir / "HEAD", permissions);
   sync_directory(root);
   return {.work_tree = root, .git_dir = git_dir, .common_dir = git_dir, .algorithm = algorithm};
 }
@@ -168,15 +166,15 @@ GitDirectory GitDirectory::discover(const Path& start_directory) {
 
 GitDirectory GitDirectory::open(const Path& work_tree) {
   if (!exists(work_tree / ".git")) {
-    throw Error(ErrorCode::not_found, "{} is not a Git repository", quote_text(work_tree.native()));
+    throw Error(ErrorCode::not_found, "{} is not a Git repository", quote_text(work_tree.string()));
   }
   std::vector<std::string> environment = list_location_variables();
-  environment.push_back("GIT_CEILING_DIRECTORIES=" + canonical(work_tree).parent_path().native());
+  environment.push_back("GIT_CEILING_DIRECTORIES=" + canonical(work_tree).parent_path().string());
   return query_directory(work_tree, std::move(environment), true);
 }
 
 GitDirectory GitDirectory::open_without_work_tree(const Path& git_dir) {
-  return query_directory(".", {"GIT_DIR=" + git_dir.native()}, false);
+  return query_directory(".", {"GIT_DIR=" + git_dir.string()}, false);
 }
 
 void GitDirectory::check_not_moved() const {

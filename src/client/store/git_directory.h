@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "git/object_id.h"
-#include "util/file.h"
+#include "platform/file.h"
 
 namespace weir::client {
 

@@ -1,8 +1,6 @@
 #include "client/store/git_writes.h"
 
 #include <absl/container/flat_hash_set.h>
-#include <fcntl.h>
-#include <sys/stat.h>
 
 #include <algorithm>
 #include <array>
@@ -10,9 +8,11 @@
 
 #include "client/store/checksum_list.h"
 #include "client/store/staged_file.h"
+#include "platform/file_status.h"
+#include "platform/file_system.h"
+#include "platform/threads.h"
 #include "util/codec.h"
 #include "util/error.h"
-#include "util/threads.h"
 
 namespace weir::client {
 namespace {
@@ -46,24 +46,23 @@ constexpr std::array kLocalWorkPaths = {"index", "logs/HEAD", "logs/refs/heads",
 // Compares files and directories with those of the last flush.
 class FlushStamp {
  public:
-  explicit FlushStamp(Path path) : path_(std::move(path)) {
-    ::clock_gettime(CLOCK_REALTIME_COARSE, &start_time_);
-  }
+  explicit FlushStamp(Path path) : path_(std::move(path)) {}
 
   // Adds `path` to the next stamp, and returns whether it exists and the last one lacks it.
   // With a `portable_name`, a copy that keeps the mtime counts as the same file.
   bool record_path(const Path& path, const std::optional<Path>& portable_name) {
-    struct stat status{};
-    if (::lstat(path.c_str(), &status) != 0) {
+    const std::optional<FileStatus> status = try_get_entry_status(path);
+    if (!status) {
       return false;
     }
-    const timespec& time = status.st_ctim;
+    const FileTime time = status->change_time;
     const uint64_t checksum = compute_checksum(
-        portable_name ? fmt::format("{} {} {}", portable_name->native(), status.st_mtim.tv_sec,
-                                    status.st_mtim.tv_nsec)
-                      : fmt::format("{} {} {}", status.st_ino, time.tv_sec, time.tv_nsec));
+        portable_name
+            ? fmt::format("{} {} {}", portable_name->string(), status->modification_time.seconds,
+                          status->modification_time.nanoseconds)
+            : fmt::format("{} {} {}", status->id.inode, time.seconds, time.nanoseconds));
     // A further change in the present clock tick would keep the ctime.
-    if (std::pair(time.tv_sec, time.tv_nsec) < std::pair(start_time_.tv_sec, start_time_.tv_nsec)) {
+    if (time < start_time_) {
       Encoder(new_content_).write_fixed(checksum);
     }
     return !old_checksums_.contains(checksum);
@@ -81,18 +80,17 @@ class FlushStamp {
 
  private:
   const Path path_;
-  timespec start_time_{};
+  const FileTime start_time_ = get_current_file_time();
   const absl::flat_hash_set<uint64_t> old_checksums_ = read_checksum_list(path_, kHeader);
   Bytes new_content_{kHeader};
 };
 
 bool is_real_directory(const Path& path) {
-  std::error_code error;
-  return is_directory(symlink_status(path, error));
+  return try_get_entry_type(path) == FileType::directory;
 }
 
 bool is_loose_object_directory(const Path& path) {
-  return path.filename().native().size() == 2;
+  return path.filename().string().size() == 2;
 }
 
 // If false, every object is the server's, so no ref can hold local work.
@@ -171,7 +169,7 @@ class ChangedPathFinder {
       add_path(git_dir / "logs/refs");
       // The base of a split index.
       for (const Path& path : list_directory(git_dir)) {
-        if (path.filename().native().starts_with("sharedindex.")) {
+        if (path.filename().string().starts_with("sharedindex.")) {
           add_path(path);
         }
       }
@@ -205,13 +203,9 @@ class ChangedPathFinder {
 };
 
 void sync_path(const Path& path) {
-  std::error_code error;
-  const std::filesystem::file_status status = symlink_status(path, error);
-  if (!is_regular_file(status) && !is_directory(status)) {
-    return;
-  }
-  if (const std::optional<File> file = File::open_if_exists(path, O_RDONLY)) {
-    file->sync();
+  const FileType type = try_get_entry_type(path);
+  if (type == FileType::regular || type == FileType::directory) {
+    sync_entry_if_exists(path);
   }
 }
 

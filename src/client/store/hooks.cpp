@@ -1,10 +1,9 @@
 #include "client/store/hooks.h"
 
-#include <unistd.h>
-
 #include <algorithm>
 
 #include "client/store/git_command.h"
+#include "platform/permissions.h"
 
 namespace weir::client {
 
@@ -24,7 +23,7 @@ bool Hooks::contains(std::string_view name) const {
 }
 
 bool Hooks::has_file(std::string_view name) const {
-  return !hooks_directory_.empty() && ::access((hooks_directory_ / name).c_str(), X_OK) == 0;
+  return !hooks_directory_.empty() && is_runnable(hooks_directory_ / name);
 }
 
 std::vector<std::string> Hooks::make_git_arguments(

@@ -7,7 +7,8 @@
 #include "client/store/flush_marker.h"
 #include "client/store/staged_file.h"
 #include "git/filter.h"
-#include "util/environment.h"
+#include "platform/environment.h"
+#include "platform/file_system.h"
 #include "util/text.h"
 
 namespace weir::client {
@@ -30,7 +31,7 @@ void check_config_not_empty(const GitDirectory& directory) {
     throw Error(ErrorCode::corruption,
                 "{} is empty, as it may be after a power loss. Your files and commits are intact; "
                 "replace it with that of a new clone with the same options",
-                quote_text(path.native()));
+                quote_text(path.string()));
   }
 }
 
@@ -38,7 +39,7 @@ Config check_support(const GitDirectory& directory, Config config) {
   check_config_not_empty(directory);
   const auto fail = [&](std::string_view feature) {
     throw Error(ErrorCode::invalid_input, "{} uses {}, which weir does not support",
-                quote_text(directory.common_dir.native()), feature);
+                quote_text(directory.common_dir.string()), feature);
   };
   if (const auto storage = config.get_string("extensions.refStorage");
       storage && storage != "files") {
@@ -75,10 +76,10 @@ LocalRepository::LocalRepository(GitDirectory directory, Config config)
       remote_name_(choose_remote_name(config_)) {}
 
 LocalRepository LocalRepository::discover(bool allows_unproven_files) {
-  restore_damaged_config_above(std::filesystem::current_path());
+  restore_damaged_config_above(get_current_directory());
   // Each takes a Git process, so they run at once. The directory's errors are the more precise.
   std::future<Config> config = std::async(std::launch::async, Config::discover);
-  GitDirectory directory = GitDirectory::discover(std::filesystem::current_path());
+  GitDirectory directory = GitDirectory::discover(get_current_directory());
   if (!allows_unproven_files) {
     check_files_proven(directory);
   }
@@ -99,16 +100,16 @@ std::string LocalRepository::get_relative_path(const Path& path) const {
   const Path normal_path = path.lexically_normal();
   // The working tree's path is canonical, but `path` may reach it through a symbolic link.
   Path root;
-  for (const Path& name : normal_path) {
+  for (const Path& name : normal_path.list_names()) {
     root /= name;
     if (std::error_code absent; equivalent(root, directory_.work_tree, absent)) {
       const Path relative = normal_path.lexically_relative(root);
       return relative == "."
                  ? ""
-                 : (relative.has_filename() ? relative : relative.parent_path()).native();
+                 : (relative.has_filename() ? relative : relative.parent_path()).string();
     }
   }
-  throw Error(ErrorCode::invalid_input, "{} is outside the workspace", quote_text(path.native()));
+  throw Error(ErrorCode::invalid_input, "{} is outside the workspace", quote_text(path.string()));
 }
 
 void LocalRepository::select_remote(std::string name, std::string url) {
@@ -139,7 +140,7 @@ std::string LocalRepository::get_remote_url() const {
       selected_url_ ? selected_url_ : find_remote_url(directory_, config_, remote_name_);
   if (!url) {
     throw Error(ErrorCode::invalid_input, "the repository at {} has no remote",
-                quote_text(directory_.work_tree.native()));
+                quote_text(directory_.work_tree.string()));
   }
   check_url_allowed(config_, *url);
   return *url;

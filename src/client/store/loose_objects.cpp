@@ -1,11 +1,10 @@
 #include "client/store/loose_objects.h"
 
-#include <fcntl.h>
-
 #include <algorithm>
 
 #include "client/store/staged_file.h"
 #include "git/compression.h"
+#include "platform/file_system.h"
 #include "util/error.h"
 #include "util/text.h"
 
@@ -21,7 +20,7 @@ LooseObject::LooseObject(const File& file) : file_(file) {
   const auto size = parse_unsigned(header.substr(space + 1));
   if (!type || !size || header.size() == prefix.size()) {
     throw Error(ErrorCode::invalid_input, "{} has no object header",
-                quote_text(file.get_path().native()));
+                quote_text(file.get_path().string()));
   }
   header_ = {*type, *size};
   header_size_ = header.size() + 1;
@@ -44,7 +43,7 @@ void LooseObject::read_to_sink(Sink& output) const {
 }
 
 std::optional<LooseObject> LooseObjects::open(const git::ObjectId& id) const {
-  const auto file = File::open_if_exists(directory_ / id.to_hex().insert(2, "/"), O_RDONLY);
+  const auto file = File::open_if_exists(directory_ / id.to_hex().insert(2, "/"), OpenMode::read);
   return file ? std::optional(LooseObject(*file)) : std::nullopt;
 }
 
@@ -53,7 +52,7 @@ const std::vector<git::ObjectId>& LooseObjects::list(uint8_t first_byte) const {
   std::call_once(listing.once, [&] {
     const std::string prefix = fmt::format("{:02x}", first_byte);
     for (const Path& path : list_directory(directory_ / prefix)) {
-      const auto id = git::ObjectId::try_parse_hex(prefix + path.filename().native());
+      const auto id = git::ObjectId::try_parse_hex(prefix + path.filename().string());
       if (id && id->get_algorithm() == algorithm_) {
         listing.ids.push_back(*id);
       }

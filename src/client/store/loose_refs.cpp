@@ -1,9 +1,9 @@
 #include "client/store/loose_refs.h"
 
-#include <unistd.h>
-
 #include "client/store/staged_file.h"
 #include "git/ref_name.h"
+#include "platform/file_system.h"
+#include "platform/links.h"
 #include "util/error.h"
 #include "util/text.h"
 
@@ -17,7 +17,7 @@ const Path& get_base_directory(const GitDirectory& directory, std::string_view n
 void collect_names(const Path& common_dir, const std::string& parent, std::string_view prefix,
                    std::set<std::string, std::less<>>& names) {
   for (const Path& path : list_directory(common_dir / parent)) {
-    const std::string name = parent + path.filename().native();
+    const std::string name = parent + path.filename().string();
     if (!name.starts_with(prefix) && !prefix.starts_with(name + '/')) {
       continue;
     }
@@ -33,7 +33,7 @@ void remove_empty_directories(const Path& path) {
   for (const Path& child : list_directory(path)) {
     remove_empty_directories(child);
   }
-  ::rmdir(path.c_str());
+  try_remove_empty_directory(path);
 }
 
 }  // namespace
@@ -61,7 +61,8 @@ std::optional<LooseRef> read_loose_ref(const GitDirectory& directory, std::strin
   const Path path = get_loose_ref_path(directory, name);
   std::error_code error;
   // Git writes a symbolic ref in this form under core.preferSymlinkRefs.
-  if (const std::string target = read_symlink(path, error); git::is_valid_ref_name(target)) {
+  if (const std::string target = try_read_symbolic_link(path).value_or("");
+      git::is_valid_ref_name(target)) {
     return LooseRef{.target = target};
   }
   const auto content = is_regular_file(path, error) ? read_file_if_exists(path) : std::nullopt;
@@ -76,7 +77,7 @@ std::optional<LooseRef> read_loose_ref(const GitDirectory& directory, std::strin
   }
   const std::optional<git::ObjectId> id = git::ObjectId::try_parse_hex(word);
   if (!id || id->get_algorithm() != directory.algorithm) {
-    throw Error(ErrorCode::corruption, "the ref file {} is malformed", quote_text(path.native()));
+    throw Error(ErrorCode::corruption, "the ref file {} is malformed", quote_text(path.string()));
   }
   return LooseRef{.id = *id};
 }

@@ -9,6 +9,7 @@
 #include "client/store/pack_reader.h"
 #include "client/store/staged_file.h"
 #include "git/hasher.h"
+#include "platform/file_system.h"
 #include "util/error.h"
 #include "util/retry.h"
 #include "util/text.h"
@@ -48,7 +49,7 @@ PackPointer open_pack(const Path& index_path, git::HashAlgorithm algorithm,
                       const PackList& open_packs, bool is_last_attempt) {
   const Path path = Path(index_path).replace_extension(".pack");
   for (const auto& pack : open_packs) {
-    if (pack->get_path().native() == path.native()) {
+    if (pack->get_path().string() == path.string()) {
       return pack;
     }
   }
@@ -72,7 +73,7 @@ PackList scan_packs(const std::vector<Path>& directories, git::HashAlgorithm alg
     packs.clear();
     for (const Path& directory : directories) {
       for (const Path& path : list_directory(directory / "pack")) {
-        if (path.extension() == ".idx" && !path.filename().native().starts_with('.')) {
+        if (path.extension() == ".idx" && !path.filename().string().starts_with('.')) {
           packs.push_back(open_pack(path, algorithm, open_packs, schedule.is_last_attempt()));
         }
       }

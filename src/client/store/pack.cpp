@@ -1,8 +1,7 @@
 #include "client/store/pack.h"
 
-#include <fcntl.h>
-
 #include "client/store/staged_file.h"
+#include "platform/file_system.h"
 #include "util/error.h"
 #include "util/text.h"
 
@@ -14,7 +13,7 @@ std::atomic<uint64_t> next_serial_number = 0;
 }  // namespace
 
 Pack::Pack(const Path& path, git::HashAlgorithm algorithm)
-    : Pack(File::open(path, O_RDONLY), algorithm) {}
+    : Pack(File::open(path, OpenMode::read), algorithm) {}
 
 Pack::Pack(const File& file, git::HashAlgorithm algorithm)
     : path_(file.get_path()),
@@ -38,7 +37,7 @@ Pack::Pack(const File& file, git::HashAlgorithm algorithm)
       !has_bytes_at(header.size() - entry_count.size(), entry_count) ||
       !has_bytes_at(data_.size() - trailer.size(), trailer)) {
     throw Error(ErrorCode::corruption, "the pack {} does not match its index",
-                quote_text(path_.native()));
+                quote_text(path_.string()));
   }
   data_.remove_suffix(checksum.get_bytes().size());
 }
@@ -49,7 +48,7 @@ git::PackIndex Pack::open_index(git::HashAlgorithm algorithm) {
         git::convert_old_pack_index(algorithm, index_file_.get_data(), pack_file_.get_data());
     return {algorithm, converted_index_ ? *converted_index_ : index_file_.get_data()};
   } catch (const Error& error) {
-    throw Error(error.get_code(), "{}: {}", quote_text(path_.native()), error.what());
+    throw Error(error.get_code(), "{}: {}", quote_text(path_.string()), error.what());
   }
 }
 
@@ -62,7 +61,7 @@ void Pack::mark_as_promisor() const {
 ByteView Pack::get_data_from(uint64_t offset) const {
   if (offset < git::kPackHeaderSize || offset >= data_.size()) {
     throw Error(ErrorCode::corruption, "the pack {} has no entry at offset {}",
-                quote_text(path_.native()), offset);
+                quote_text(path_.string()), offset);
   }
   return data_.substr(offset);
 }

@@ -6,7 +6,7 @@
 
 #include "git/pack_format.h"
 #include "git/pack_index.h"
-#include "util/file.h"
+#include "platform/file.h"
 
 namespace weir::client {
 

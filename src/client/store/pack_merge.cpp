@@ -2,8 +2,6 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
-#include <fcntl.h>
-#include <sys/file.h>
 
 #include <algorithm>
 
@@ -149,7 +147,7 @@ class PackMerger {
       const ByteView bytes = pack.get_data_from(entry->offset).substr(0, end - entry->offset);
       if (git::compute_entry_crc(bytes) != entry->crc) {
         throw Error(ErrorCode::corruption, "object {} in {} does not match its CRC", entry->id,
-                    quote_text(pack.get_path().native()));
+                    quote_text(pack.get_path().string()));
       }
       git::EntryHeader header = git::parse_entry_header(store_.get_algorithm(), bytes);
       if (header.type == git::EntryType::offset_delta) {
@@ -247,14 +245,14 @@ class PackMerger {
 }  // namespace
 
 File exclude_pack_merges(const ObjectStore& store) {
-  return lock_directory(store.get_directory(), LOCK_EX);
+  return lock_directory(store.get_directory(), LockMode::exclusive);
 }
 
 size_t merge_small_packs(const ObjectStore& store, const PackMergeOptions& options) {
   if (store.get_packs().size() <= options.max_small_pack_count) {
     return 0;
   }
-  const auto merge_lock = File::open_if_exists(store.get_directory(), O_RDONLY | O_DIRECTORY);
+  const auto merge_lock = File::open_if_exists(store.get_directory(), OpenMode::directory_lock);
   if (!merge_lock || !merge_lock->try_lock()) {
     return 0;
   }

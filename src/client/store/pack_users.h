@@ -3,7 +3,7 @@
 // Git survives the removal of a pack by looking again and then fetching the object, except in two
 // cases. After a lazy fetch it looks only once: a lease covers that. And it does not write an
 // object that it has found in a pack, or runs with lazy fetches turned off: it then has the pack
-// mapped.
+// mapped. A system that cannot inspect processes lets a lease expire by time.
 
 #pragma once
 

@@ -1,15 +1,14 @@
 #include "client/store/pack_writer.h"
 
-#include <fcntl.h>
-
 #include <algorithm>
 
-#include "util/direct_writer.h"
+#include "platform/direct_writer.h"
+#include "platform/file_system.h"
 
 namespace weir::client {
 namespace {
 
-constexpr mode_t kPackFileMode = 0444;
+constexpr Permissions kPackFileMode = 0444;
 constexpr uint32_t kMaxReservedEntryCount = 4'000'000;  // The count may come from a server.
 
 // Git also moves a pack into place before its index, and takes no lock that would show it is alive.
@@ -27,7 +26,7 @@ std::unique_ptr<Sink> create_output(File& file, bool bypasses_cache) {
 }
 
 bool is_old_orphan(const Path& path) {
-  if (!path.filename().native().starts_with("pack-") ||
+  if (!path.filename().string().starts_with("pack-") ||
       (path.extension() != ".pack" && path.extension() != ".promisor") ||
       exists(Path(path).replace_extension(".idx")) ||
       !exists(Path(path).replace_extension(".promisor"))) {
@@ -135,7 +134,7 @@ git::ObjectId PackWriter::write_header_and_trailer() {
   if (options_.expected_entry_count != entries_.size()) {
     file.write_at(0, git::encode_pack_header(entries_.size()));
     hasher_ = git::Hasher(store_.get_algorithm());
-    File reader = File::open(file.get_path(), O_RDONLY);
+    File reader = File::open(file.get_path(), OpenMode::read);
     copy_stream(reader, hasher_);
   }
   const git::ObjectId checksum = hasher_.finish();
@@ -180,11 +179,11 @@ Path publish_pack(const ObjectStore& store, const File& file,
   file.sync();
   index_file.get_file().sync();
   const auto rename_data = [&](const Path& path) {
-    rename_file(file.get_path(), path);
+    publish_immutable_file(file.get_path(), path);
     return true;
   };
   const auto rename_index = [&](const Path& path) {
-    index_file.rename_to(path);
+    index_file.publish_immutable(path);
     return true;
   };
   return install_pack(store, checksum, is_promisor, rename_data, rename_index, syncs_directory)

@@ -1,7 +1,5 @@
 #include "client/store/packed_refs.h"
 
-#include <fcntl.h>
-
 #include <algorithm>
 #include <vector>
 
@@ -27,8 +25,8 @@ size_t find_line_start(ByteView text, size_t offset) {
 }  // namespace
 
 PackedRefs::PackedRefs(const GitDirectory& directory) : algorithm_(directory.algorithm) {
-  if (const std::optional<File> file = File::open_if_exists(get_path(directory), O_RDONLY)) {
-    file_ = MappedFile(*file);
+  if (const std::optional<File> file = File::open_if_exists(get_path(directory), OpenMode::read)) {
+    file_ = MappedFile::load_replaceable(*file);
   }
   records_ = file_.get_data();
   if (!records_.empty() && !records_.ends_with('\n')) {

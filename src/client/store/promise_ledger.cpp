@@ -10,6 +10,7 @@
 #include <absl/strings/str_split.h>
 
 #include "client/store/lock_file.h"
+#include "platform/file_system.h"
 #include "util/error.h"
 #include "util/text.h"
 
@@ -61,14 +62,14 @@ std::vector<Promise> read_ledger(const Path& path) {
   const Bytes content = read_file_if_exists(path).value_or(Bytes(kVersionLine));
   if (!content.starts_with(kVersionLine)) {
     throw Error(ErrorCode::corruption, "{} is not a promise ledger of version 1",
-                quote_text(path.native()));
+                quote_text(path.string()));
   }
   std::vector<Promise> promises;
   const absl::string_view lines = absl::string_view(content).substr(kVersionLine.size());
   for (const absl::string_view line : absl::StrSplit(lines, '\n', absl::SkipEmpty())) {
     std::optional<Promise> promise = parse_promise(line);
     if (!promise) {
-      throw Error(ErrorCode::corruption, "{} has the malformed line {}", quote_text(path.native()),
+      throw Error(ErrorCode::corruption, "{} has the malformed line {}", quote_text(path.string()),
                   quote_text({line.data(), line.size()}));
     }
     promises.push_back(std::move(*promise));

@@ -6,6 +6,7 @@
 
 #include "client/store/ref_transaction.h"
 #include "git/ref_name.h"
+#include "platform/file_system.h"
 #include "util/error.h"
 #include "util/text.h"
 

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "git/ref_name.h"
+#include "platform/file_system.h"
 #include "util/error.h"
 #include "util/text.h"
 

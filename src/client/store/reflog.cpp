@@ -1,13 +1,12 @@
 #include "client/store/reflog.h"
 
 #include <absl/strings/ascii.h>
-#include <fcntl.h>
-#include <sys/stat.h>
 
 #include "client/store/git_command.h"
 #include "client/store/loose_refs.h"
+#include "platform/environment.h"
+#include "platform/file_status.h"
 #include "util/clock.h"
-#include "util/environment.h"
 #include "util/error.h"
 #include "util/text.h"
 
@@ -29,7 +28,7 @@ std::string query_signature(const GitDirectory& directory) {
 
 // The whole lines within the last `max_bytes` of the file.
 Bytes read_last_lines(const Path& path, uint64_t max_bytes) {
-  const File file = File::open(path, O_RDONLY);
+  const File file = File::open(path, OpenMode::read);
   const uint64_t size = file.get_size();
   Bytes text(std::min(size, max_bytes), '\0');
   file.read_at(size - text.size(), text);
@@ -48,13 +47,9 @@ uint64_t parse_entry_time(std::string_view line) {
 
 // Whether the last write of `path` precedes the creation of `other_path`. False if that is unknown.
 bool is_written_before_creation(const Path& path, const Path& other_path) {
-  struct statx status{};
-  struct statx other_status{};
-  return ::statx(AT_FDCWD, path.c_str(), 0, STATX_MTIME, &status) == 0 &&
-         ::statx(AT_FDCWD, other_path.c_str(), 0, STATX_BTIME, &other_status) == 0 &&
-         (other_status.stx_mask & STATX_BTIME) != 0 &&
-         std::pair(status.stx_mtime.tv_sec, status.stx_mtime.tv_nsec) <
-             std::pair(other_status.stx_btime.tv_sec, other_status.stx_btime.tv_nsec);
+  const std::optional<FileStatus> status = try_get_file_status(path);
+  const auto creation_time = status ? try_get_creation_time(other_path) : std::nullopt;
+  return creation_time && status->modification_time < *creation_time;
 }
 
 }  // namespace
@@ -71,7 +66,7 @@ void ReflogWriter::append(std::string_view name, const git::ObjectId& old_id,
     return;
   }
   create_directories_durably(path.parent_path());
-  File::open(path, O_WRONLY | O_CREAT | O_APPEND)
+  File::open(path, OpenMode::append)
       .write(
           fmt::format("{} {} {}\t{}\n", old_id, new_id, format_signature(), escape_text(message)));
 }

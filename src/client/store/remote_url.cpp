@@ -6,7 +6,7 @@
 #include <algorithm>
 
 #include "client/store/git_command.h"
-#include "util/environment.h"
+#include "platform/environment.h"
 #include "util/error.h"
 #include "util/text.h"
 

@@ -4,6 +4,7 @@
 
 #include "client/store/lock_file.h"
 #include "git/commit.h"
+#include "platform/file_system.h"
 #include "util/algorithm.h"
 #include "util/error.h"
 #include "util/text.h"
@@ -19,7 +20,7 @@ std::vector<git::ObjectId> read_shallow_boundary(const GitDirectory& directory) 
     if (id && id->get_algorithm() == directory.algorithm) {
       ids.push_back(*id);
     } else if (!line.empty()) {
-      throw Error(ErrorCode::corruption, "{} has the malformed line {}", quote_text(path.native()),
+      throw Error(ErrorCode::corruption, "{} has the malformed line {}", quote_text(path.string()),
                   quote_text(line));
     }
   }

@@ -2,16 +2,16 @@
 
 #include <vector>
 
-#include "util/file.h"
+#include "platform/file.h"
 
 namespace weir::client {
 
-// A temporary file that holds a flock(2) while its process lives, so that other processes can tell
+// A temporary file that holds a lock while its process lives, so that other processes can tell
 // it from one that a crash left behind. The destructor removes it unless it was renamed.
 class StagedFile {
  public:
   // Creates `directory` too if it is missing.
-  explicit StagedFile(const Path& directory, mode_t mode = 0666);
+  explicit StagedFile(const Path& directory, Permissions permissions = kDefaultPermissions);
   StagedFile(StagedFile&&) = delete;
   ~StagedFile();
 
@@ -20,6 +20,8 @@ class StagedFile {
 
   // The caller syncs the file before, and the directory after.
   void rename_to(const Path& destination);
+  // The same, through publish_immutable_file().
+  void publish_immutable(const Path& destination);
 
  private:
   File file_;
@@ -33,13 +35,7 @@ bool is_staged_file_live(const Path& path);
 // holds the lock of `directory`, so a later call finds them.
 std::vector<Path> list_stale_staged_files(const Path& directory);
 
-// Waits for flock(2) with `operation`, LOCK_SH or LOCK_EX. Closing the result releases the lock.
-File lock_directory(const Path& directory, int operation);
-
-// The entries of `directory`, in no order; none if it is absent.
-std::vector<Path> list_directory(const Path& directory);
-
-// Does nothing if `path` is absent. Throws io_failure.
-void remove_file(const Path& path);
+// Waits for the lock of `directory`. Closing the result releases it.
+File lock_directory(const Path& directory, LockMode mode);
 
 }  // namespace weir::client

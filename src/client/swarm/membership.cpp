@@ -7,7 +7,7 @@
 #include "client/swarm/piece_directory.h"
 #include "client/swarm/piece_server.h"
 #include "net/address.h"
-#include "util/machine_load.h"
+#include "platform/machine_load.h"
 #include "util/schema.h"
 #include "util/text.h"
 #include "wire/swarm.h"
@@ -238,9 +238,9 @@ void SwarmMembership::update_connected_hosts(const wire::proto::Host& host, bool
 
 void SwarmMembership::store_piece(const Path& path, ByteView bytes) {
   if (!pieces_.add_file(path.filename(), bytes)) {
-    throw Error(ErrorCode::io_failure, "cannot write the piece {}", quote_text(path.native()));
+    throw Error(ErrorCode::io_failure, "cannot write the piece {}", quote_text(path.string()));
   }
-  try_notify(daemon_socket_, kPieceStoredMethod, path.filename().native());
+  try_notify(daemon_socket_, kPieceStoredMethod, path.filename().string());
 }
 
 }  // namespace weir::client

@@ -5,6 +5,7 @@
 
 #include "client/host_store/store_directory.h"
 #include "client/store/staged_file.h"
+#include "platform/file_system.h"
 #include "util/error.h"
 #include "util/text.h"
 #include "wire/swarm.h"
@@ -15,16 +16,15 @@ PieceDirectory::PieceDirectory(const Path& daemon_directory, const Path& host_st
     : key_path_(daemon_directory / "peer-key"),
       piece_path_(
           host_store_directory /
-          ("pieces-" + encode_hex(compute_sha256(daemon_directory.native()).substr(0, 8)))) {
-  std::filesystem::remove_all(key_path_);
-  std::filesystem::remove_all(piece_path_);
+          ("pieces-" + encode_hex(compute_sha256(daemon_directory.string()).substr(0, 8)))) {
+  remove_tree(key_path_);
+  remove_tree(piece_path_);
   create_private_directory(key_path_);
 }
 
 PieceDirectory::~PieceDirectory() {
-  std::error_code ignored;
-  std::filesystem::remove_all(key_path_, ignored);
-  std::filesystem::remove_all(piece_path_, ignored);
+  try_remove_tree(key_path_);
+  try_remove_tree(piece_path_);
 }
 
 void PieceDirectory::create_piece_directory() const {
@@ -33,16 +33,16 @@ void PieceDirectory::create_piece_directory() const {
 }
 
 File PieceDirectory::open_download_marker(const Path& piece_path) {
-  File directory = File::open(piece_path, O_RDONLY | O_DIRECTORY);
+  File directory = File::open(piece_path, OpenMode::directory_lock);
   const struct flock lock{.l_type = F_RDLCK};
   if (::fcntl(directory.get_descriptor(), F_OFD_SETLK, &lock) != 0) {
-    throw_system_error("lock", piece_path.native());
+    throw_system_error("lock", piece_path.string());
   }
   return directory;
 }
 
 bool PieceDirectory::has_download_marker(const Path& piece_path) {
-  const File directory = File::open(piece_path, O_RDONLY | O_DIRECTORY);
+  const File directory = File::open(piece_path, OpenMode::directory_lock);
   struct flock lock{.l_type = F_WRLCK};
   return ::fcntl(directory.get_descriptor(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
 }

@@ -1,7 +1,6 @@
 #include "client/swarm/piece_server.h"
 
 #include <absl/strings/str_split.h>
-#include <fcntl.h>
 
 #include <nlohmann/json.hpp>
 
@@ -10,10 +9,10 @@
 #include "client/swarm/piece_server.pb.h"
 #include "net/certificate_authority.h"
 #include "net/server/http_server.h"
-#include "util/age_timer.h"
+#include "platform/age_timer.h"
+#include "platform/threads.h"
 #include "util/schema.h"
 #include "util/text.h"
-#include "util/threads.h"
 #include "wire/swarm.h"
 
 namespace weir::client {
@@ -210,7 +209,7 @@ class PieceServer final : public DaemonService {
     stored.wait_until(lock, deadline, [&] { return exists(directory / name, ignored); });
     waiters_.erase(waiter);
     lock.unlock();
-    return File::open_if_exists(directory / name, O_RDONLY);
+    return File::open_if_exists(directory / name, OpenMode::read);
   }
 
   void wake_requests(const std::string& name) {

@@ -61,7 +61,7 @@ class Swarm final : public PieceSource {
         throw;
       }
       std::error_code ignored;
-      remove(*path, ignored);
+      std::filesystem::remove(*path, ignored);
       return false;
     }
   }

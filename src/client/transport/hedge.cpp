@@ -1,6 +1,6 @@
 #include "client/transport/hedge.h"
 
-#include "util/threads.h"
+#include "platform/threads.h"
 
 namespace weir::client {
 namespace {

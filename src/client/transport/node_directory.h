@@ -13,7 +13,7 @@
 
 #include "client/transport/node_file.h"
 #include "client/transport/node_set.h"
-#include "util/file.h"
+#include "platform/file.h"
 
 namespace weir::client {
 

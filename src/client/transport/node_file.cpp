@@ -7,6 +7,7 @@
 
 #include "client/store/staged_file.h"
 #include "net/address.h"
+#include "platform/file_system.h"
 #include "util/error.h"
 #include "util/text.h"
 

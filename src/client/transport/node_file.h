@@ -5,7 +5,7 @@
 
 #include <vector>
 
-#include "util/file.h"
+#include "platform/file.h"
 #include "wire/history_identity.h"
 
 namespace weir::client {

@@ -9,7 +9,7 @@
 #include "client/transport/node_directory.h"
 #include "client/transport/retry_policy.h"
 #include "net/http_client.h"
-#include "util/file.h"
+#include "platform/file.h"
 #include "wire/refs.h"
 
 namespace weir::client {

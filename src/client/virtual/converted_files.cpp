@@ -1,13 +1,13 @@
 #include "client/virtual/converted_files.h"
 
-#include <fcntl.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <ranges>
 
 #include "client/store/pack_repair.h"
+#include "platform/threads.h"
 #include "util/text.h"
-#include "util/threads.h"
 
 namespace weir::client {
 namespace {
@@ -77,7 +77,7 @@ void ConvertedFiles::write_files(const Path& incoming_directory, proto::SwitchRe
   const auto write_file = [&](size_t index) {
     const auto& [path, id] = files[index];
     File file = File::open(incoming_directory / std::to_string(written_files_.size() + index),
-                           O_WRONLY | O_CREAT | O_TRUNC, S_IRUSR | S_IWUSR);
+                           OpenMode::overwrite, kPrivatePermissions);
     write_converted_blob(directory_.objects, id, attributes_.get_conversion(path), file);
     file.sync();
   };

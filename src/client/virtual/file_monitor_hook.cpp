@@ -3,10 +3,10 @@
 #include <unistd.h>
 
 #include "client/store/git_command.h"
-#include "client/store/git_workarounds.h"
+#include "client/store/linux/git_workarounds.h"
 #include "client/virtual/mount_client.h"
 #include "client/virtual/mount_process.h"
-#include "util/environment.h"
+#include "platform/environment.h"
 
 namespace weir::client {
 namespace {

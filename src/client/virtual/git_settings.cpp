@@ -14,7 +14,7 @@ void configure_git_for_mount(const GitDirectory& directory,
   // If the program has moved, Git finds the new one in PATH.
   const std::string hook =
       fmt::format(R"(f() {{ p='{}'; test -x "$p" || p=weir; exec "$p" fsmonitor "$@"; }}; f)",
-                  absl::StrReplaceAll(get_weir_program_path().native(), {{"'", R"('\'')"}}));
+                  absl::StrReplaceAll(get_weir_program_path().string(), {{"'", R"('\'')"}}));
   update_config(directory, {{"core.fsmonitor", {hook}},
                             {"core.fsmonitorHookVersion", {"2"}},
                             // Git takes FUSE for a network file system.

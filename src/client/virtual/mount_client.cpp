@@ -18,6 +18,8 @@
 #include "client/virtual/mount_process.h"
 #include "client/virtual/state/virtual.pb.h"
 #include "client/virtual/submodule_links.h"
+#include "platform/file_system.h"
+#include "platform/linux/system_call.h"
 #include "util/retry.h"
 #include "util/schema.h"
 #include "util/text.h"
@@ -71,7 +73,7 @@ std::optional<Bytes> offer_token(const VirtualWorkspace& workspace,
                 "{} is mounted at another path or in another mount namespace, and that mount is "
                 "not visible here; bind its parent directory recursively while it is mounted, as "
                 "'mount --rbind' does, or run 'weir unmount'",
-                quote_text(workspace.work_tree.native()));
+                quote_text(workspace.work_tree.string()));
   }
   return response;
 }
@@ -87,7 +89,7 @@ void warn_of_unmounted_writes(const VirtualWorkspace& workspace) {
     fmt::print(stderr,
                "weir: warning: files were written to {} while it was not mounted. A mount hides "
                "such files, so they are now at these paths; move them back or delete them:{}\n",
-               quote_text(workspace.work_tree.native()), format_list(files));
+               quote_text(workspace.work_tree.string()), format_list(files));
   }
 }
 
@@ -144,7 +146,7 @@ void flush_mapped_files(const Path& work_tree) {
       throw;
     }
   }
-  const File root = File::open(work_tree, O_RDONLY | O_DIRECTORY);
+  const File root = open_with_flags(work_tree, O_RDONLY | O_DIRECTORY);
   if (!paths) {
     ::syncfs(root.get_descriptor());
     return;
@@ -200,12 +202,12 @@ void run_while_mounted(const VirtualWorkspace& workspace, absl::FunctionRef<void
       }
     } catch (const std::runtime_error& error) {
       fmt::print(stderr, "weir: warning: cannot unmount {} again: {}\n",
-                 quote_text(workspace.work_tree.native()), error.what());
+                 quote_text(workspace.work_tree.string()), error.what());
     }
   };
   warn_of_unmounted_writes(workspace);
   // It makes the unmount of a concurrent call fail during `operation`.
-  const File root = File::open(workspace.work_tree, O_RDONLY | O_DIRECTORY);
+  const File root = open_with_flags(workspace.work_tree, O_RDONLY | O_DIRECTORY);
   operation();
 }
 

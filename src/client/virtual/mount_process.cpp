@@ -18,11 +18,11 @@
 #include "client/virtual/mount_client.h"
 #include "client/virtual/read_only_policy.h"
 #include "client/virtual/state/locked_workspace.h"
-#include "util/child_process.h"
-#include "util/environment.h"
-#include "util/process_info.h"
+#include "platform/child_process.h"
+#include "platform/environment.h"
+#include "platform/linux/process_info.h"
+#include "platform/stop_signal.h"
 #include "util/schema.h"
-#include "util/stop_signal.h"
 #include "util/text.h"
 
 namespace weir::client {

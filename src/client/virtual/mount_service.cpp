@@ -13,7 +13,7 @@
 #include "client/location/workspace_id.h"
 #include "client/virtual/mount_client.h"
 #include "client/virtual/mount_process.h"
-#include "util/child_process.h"
+#include "platform/child_process.h"
 #include "util/schema.h"
 #include "util/text.h"
 
@@ -53,7 +53,7 @@ std::unique_ptr<ChildProcess> start_mount_process(const proto::WorkspaceRequest&
     throw Error(parse_error_code(report.substr(0, end)).value_or(ErrorCode::unavailable),
                 "{}\nThe daemon's log is {}.",
                 report.empty() ? "the mount process has ended" : report.substr(end + 1),
-                quote_text(get_daemon_log_path().native()));
+                quote_text(get_daemon_log_path().string()));
   }
   return process;
 }
@@ -155,7 +155,7 @@ void MountService::supervise(proto::WorkspaceRequest request, Supervisor& superv
     if (!work_tree) {
       return;
     }
-    request.set_work_tree(work_tree->native());
+    request.set_work_tree(work_tree->string());
     copy_token(pins_.find_request(request.workspace_id()).value_or(proto::WorkspaceRequest()),
                request);
     spdlog::error("the process of {} ended with status {}; starting it again",

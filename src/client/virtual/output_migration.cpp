@@ -14,9 +14,12 @@
 #include "client/virtual/output_directories.h"
 #include "client/virtual/state/layout.h"
 #include "client/virtual/state/record_file.h"
-#include "client/workspace/files/directory.h"
 #include "client/workspace/files/untracked_files.h"
-#include "util/child_process.h"
+#include "platform/child_process.h"
+#include "platform/directory.h"
+#include "platform/file_system.h"
+#include "platform/linux/lease.h"
+#include "platform/linux/system_call.h"
 #include "util/text.h"
 
 namespace weir::client {
@@ -35,7 +38,8 @@ ChangeTimes read_change_times(const Path& root) {
     times[path] = {status.st_ctim.tv_sec, status.st_ctim.tv_nsec};
   };
   add_path(root);
-  std::ranges::for_each(fs::recursive_directory_iterator(root), add_path);
+  std::ranges::for_each(fs::recursive_directory_iterator(root), add_path,
+                        &fs::directory_entry::path);
   return times;
 }
 
@@ -46,12 +50,12 @@ bool has_writer(const Path& root) {
     if (!is_regular_file(entry.symlink_status())) {
       return false;
     }
-    const File file = File::open(entry.path(), O_RDONLY);
+    const File file = File::open(entry.path(), OpenMode::read);
     return !try_lease_file(file, F_RDLCK) && errno == EAGAIN;
   });
 }
 
-void remove_tree(const Path& root) {
+void remove_read_only_tree(const Path& root) {
   make_directories_writable(root);
   fs::remove_all(root);
 }
@@ -62,14 +66,14 @@ void replace_link_by_copy(const Path& link, const Path& source, const Path& copy
       {.arguments = {"cp", "-RPT", "--preserve=mode,timestamps,links", "--", source, copy},
        .parent_death_signal = SIGKILL});
   if (result.exit.code != 0) {
-    remove_tree(copy);
+    remove_read_only_tree(copy);
     throw Error(ErrorCode::io_failure,
                 "cannot copy the outputs in {} to {}; make them readable, free disk space, or "
                 "delete some of them",
-                quote_text(source.native()), quote_text(link.native()));
+                quote_text(source.string()), quote_text(link.string()));
   }
   // The mount keeps its files on the file system of `source`.
-  check_system_call(::syncfs(File::open(source, O_RDONLY | O_DIRECTORY).get_descriptor()));
+  check_system_call(::syncfs(open_with_flags(source, O_RDONLY | O_DIRECTORY).get_descriptor()));
   check_system_call(::renameat2(AT_FDCWD, copy.c_str(), AT_FDCWD, link.c_str(), RENAME_EXCHANGE));
   remove_file(copy);
   sync_directory(link.parent_path());
@@ -78,16 +82,17 @@ void replace_link_by_copy(const Path& link, const Path& source, const Path& copy
 void migrate_directory(const Path& link, const Path& source) {
   const Path copy = link.parent_path() / ".weir-migrated-outputs";
   std::error_code error;
-  if (read_symlink(link, error) != source.lexically_relative(link.parent_path()) ||
-      !is_directory(symlink_status(source))) {
+  if (Path(std::filesystem::read_symlink(link, error)) !=
+          source.lexically_relative(link.parent_path()) ||
+      !is_directory(std::filesystem::symlink_status(source))) {
     return;
   }
-  remove_tree(copy);
+  remove_read_only_tree(copy);
   const ChangeTimes times = read_change_times(source);
   replace_link_by_copy(link, source, copy);
   // A running build may have written what the copy lacks, or may still do so.
   if (!has_writer(source) && read_change_times(source) == times) {
-    remove_tree(source);
+    remove_read_only_tree(source);
   }
 }
 
@@ -95,7 +100,7 @@ void migrate_directory(const Path& link, const Path& source) {
 void remove_mirror_links(const Path& ancestor) {
   for (const Path& path : list_directory(ancestor)) {
     std::error_code no_link;
-    const Path target = read_symlink(path, no_link);
+    const Path target = std::filesystem::read_symlink(path, no_link);
     if (target.is_absolute() && target.filename() == path.filename()) {
       remove_file(path);
     }
@@ -125,7 +130,7 @@ void migrate_linked_outputs(const LocalRepository& repository, Progress& progres
   if (exists(outputs)) {
     progress.warn(fmt::format(
         "output directories are now in the mount; move what you need out of {}, and delete it",
-        quote_text(outputs.native())));
+        quote_text(outputs.string())));
   }
 }
 

@@ -23,10 +23,10 @@ void repair_links(const Path& work_tree, const std::string& git_directory_name,
   const Path old_value = output.substr(0, output.find('\0'));
   const Path parent = work_tree.parent_path();
   const Path old_path = (repository / old_value).lexically_normal().lexically_relative(parent);
-  if (old_value.empty() || old_value.is_absolute() || *old_path.begin() == "..") {
+  if (old_value.empty() || old_value.is_absolute() || old_path.get_first_name() == "..") {
     return;  // Git has not written it.
   }
-  const Path submodule = work_tree / old_path.lexically_relative(*old_path.begin());
+  const Path submodule = work_tree / old_path.lexically_relative(old_path.get_first_name());
   if (submodule != parent / old_path) {
     command.arguments.push_back(submodule.lexically_relative(repository));
     run_git(Path("/"), command);
@@ -34,7 +34,7 @@ void repair_links(const Path& work_tree, const std::string& git_directory_name,
   }
   const Path git_file = submodule / ".git";
   // A mount of release 0.2.0 has no parent link.
-  if (is_symlink(work_tree / get_parent_link_name(git_directory_name)) &&
+  if (std::filesystem::is_symlink(work_tree / get_parent_link_name(git_directory_name)) &&
       is_regular_file(git_file)) {
     if (const auto content = route_through_parent_link(read_file(git_file), git_directory_name)) {
       write_file_atomically(git_file, *content);

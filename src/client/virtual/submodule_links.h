@@ -5,7 +5,7 @@
 
 #pragma once
 
-#include "util/file.h"
+#include "platform/file.h"
 
 namespace weir::client {
 

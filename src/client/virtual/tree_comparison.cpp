@@ -1,9 +1,11 @@
 #include "client/virtual/tree_comparison.h"
 
+#include <sys/stat.h>
+
 #include "client/store/paths.h"
 #include "client/workspace/attributes/attributes.h"
 #include "client/workspace/index/directory_listing.h"
-#include "util/threads.h"
+#include "platform/threads.h"
 
 namespace weir::client {
 namespace {

@@ -1,7 +1,5 @@
 #include "client/virtual/virtual_working_tree.h"
 
-#include <fcntl.h>
-
 #include "client/location/nested_mounts.h"
 #include "client/promises/local_work.h"
 #include "client/store/git_command.h"
@@ -16,7 +14,6 @@
 #include "client/virtual/output_directories.h"
 #include "client/virtual/output_migration.h"
 #include "client/virtual/tree/local_files.h"
-#include "client/workspace/checkout/deferred_signals.h"
 #include "client/workspace/checkout/move_head.h"
 #include "client/workspace/checkout/nested_repositories.h"
 #include "client/workspace/checkout/preconditions.h"
@@ -26,6 +23,9 @@
 #include "client/workspace/history/revision.h"
 #include "git/hasher.h"
 #include "git/tree_diff.h"
+#include "platform/deferred_signals.h"
+#include "platform/file_system.h"
+#include "platform/linux/system_call.h"
 #include "util/algorithm.h"
 #include "util/retry.h"
 #include "util/schema.h"
@@ -47,11 +47,11 @@ proto::MountStatus get_mount_status(const LocalRepository& repository) {
 void warn_of_recovered_files(const LocalRepository& repository, Progress& progress) {
   const Path directory =
       VirtualStatePaths(repository.get_directory().git_dir).root / kRecoveryDirectoryName;
-  if (exists(directory) && !is_empty(directory)) {
+  if (exists(directory) && !std::filesystem::is_empty(directory)) {
     progress.warn(fmt::format(
         "{} has files that a crash or damage took from the workspace, or that a program wrote "
         "through a mapping after a sync had replaced them; copy what you need, and delete it",
-        quote_text(directory.native())));
+        quote_text(directory.string())));
   }
 }
 
@@ -357,15 +357,15 @@ class TreeSwitch {
   }
 
   std::optional<Bytes> read_text(const std::string& path) const {
-    const std::optional<struct stat> status = directory_.root.get_status_below(path);
-    return status && S_ISREG(status->st_mode)
+    const std::optional<FileStatus> status = directory_.root.get_status_below(path);
+    return status && status->is_regular_file()
                ? read_file_if_exists(repository_.get_directory().work_tree / path)
                : std::nullopt;
   }
 
   bool has_version(const FileComparator& comparator, const proto::LocalPath& local,
                    const git::PathEntry& version) const {
-    return directory_.matches_mode(version.mode, {.st_mode = local.mode()}) &&
+    return directory_.matches_mode(version.mode, to_file_status({.st_mode = local.mode()})) &&
            has_content(comparator, local, version.id);
   }
 
@@ -379,11 +379,11 @@ class TreeSwitch {
       return local.blob_id() == encode_id(id);
     }
     const char* name = local.local_file().c_str();
-    const std::optional<struct stat> status = local_files_.get_status(name);
+    const std::optional<FileStatus> status = local_files_.get_status(name);
     const Path storage_path = paths_.root / kLocalFileDirectoryName / name;
     return status &&
            comparator.has_content(
-               {local_files_, local.change().path(), name, *status, storage_path.native()}, id);
+               {local_files_, local.change().path(), name, *status, storage_path.string()}, id);
   }
 
   LocalRepository& repository_;
@@ -451,8 +451,8 @@ CheckoutResult VirtualWorkingTree::check_out(const CheckoutTarget& target,
   const GitDirectory& directory = repository_.get_directory();
   directory.check_not_moved();
   if (options.is_forced) {
-    if (const Path lock_path = Path(repository_.get_index_path()).concat(".lock");
-        is_regular_file(symlink_status(lock_path))) {
+    if (const Path lock_path = Path(repository_.get_index_path()) += ".lock";
+        is_regular_file(std::filesystem::symlink_status(lock_path))) {
       force_remove_git_locks(
           directory, [this](std::string_view message) { fetcher_.get_progress().warn(message); });
     } else {
@@ -517,7 +517,7 @@ void VirtualWorkingTree::complete_interrupted_checkout() {
                 "the journal or an edited file of this mount is damaged, so the mount is empty. "
                 "Your edited and new files are in {}, and commits are safe. Run 'weir sync "
                 "--force HEAD' to restore the tree, and then copy the files back",
-                quote_text((paths.root / checkout.salvage_directory()).native()));
+                quote_text((paths.root / checkout.salvage_directory()).string()));
   }
   warn_of_recovered_files(repository_, fetcher_.get_progress());
   complete_head_move(repository_, fetcher_.get_progress(), checkout);

@@ -5,7 +5,7 @@
 
 #include "git/blob_hasher.h"
 #include "git/chunking/manifest.h"
-#include "util/ordered_stages.h"
+#include "platform/ordered_stages.h"
 
 namespace weir::git {
 

@@ -13,8 +13,8 @@
 #include <span>
 
 #include "graph/index/path_table.h"
+#include "platform/file.h"
 #include "storage/index/object_set.h"
-#include "util/file.h"
 
 namespace weir::graph {
 

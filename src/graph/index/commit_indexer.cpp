@@ -8,9 +8,9 @@
 
 #include "git/commit.h"
 #include "graph/index/tree_changes.h"
+#include "platform/memory_limit.h"
 #include "util/error.h"
 #include "util/hash_table_growth.h"
-#include "util/memory_limit.h"
 #include "util/outage.h"
 #include "util/pipeline.h"
 

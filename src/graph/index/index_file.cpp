@@ -1,6 +1,5 @@
 #include "graph/index/index_file.h"
 
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
 #include "graph/index/index_block.h"
@@ -63,7 +62,7 @@ Bytes make_frame(ByteView payload) {
 
 void IndexFile::load(const storage::ObjectReader& reader, PathTable& paths, CommitGraph& graph) {
   try {
-    if (const std::optional<File> file = File::open_if_exists(path_, O_RDONLY)) {
+    if (const std::optional<File> file = File::open_if_exists(path_, OpenMode::read)) {
       read_blocks(reader, *file, paths, graph);
     }
   } catch (const Error& error) {
@@ -118,7 +117,7 @@ void IndexFile::save(const storage::ObjectReader& reader, const PathTable& paths
 
 void IndexFile::write_blocks(const storage::ObjectReader& reader, const PathTable& paths,
                              const CommitGraph& graph) {
-  const File file = File::open(path_, O_WRONLY | O_CREAT);
+  const File file = File::open(path_, OpenMode::write_or_create);
   if (saved_.byte_count == 0 || file.get_size() < saved_.byte_count) {
     const Bytes header = make_header(reader.get_algorithm());
     file.write_at(0, header);

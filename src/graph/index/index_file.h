@@ -1,8 +1,8 @@
 #pragma once
 
 #include "graph/index/commit_graph.h"
+#include "platform/file.h"
 #include "storage/object_reader.h"
-#include "util/file.h"
 
 namespace weir::graph {
 

@@ -1,6 +1,6 @@
 #include "net/server/handshake_queue.h"
 
-#include "util/threads.h"
+#include "platform/threads.h"
 
 namespace weir::net {
 

@@ -18,9 +18,9 @@
 
 #include "net/server/connection.h"
 #include "net/server/response_writer.h"
+#include "platform/threads.h"
+#include "platform/worker_thread.h"
 #include "util/text.h"
-#include "util/threads.h"
-#include "util/worker_thread.h"
 
 namespace weir::net {
 namespace {

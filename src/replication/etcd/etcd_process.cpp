@@ -8,10 +8,11 @@
 #include <csignal>
 
 #include "net/server/socket.h"
+#include "platform/environment.h"
+#include "platform/linux/system_call.h"
 #include "replication/etcd/etcd_client.h"
 #include "replication/etcd/workarounds/peer_sockets.h"
 #include "replication/etcd/workarounds/tested_versions.h"
-#include "util/environment.h"
 #include "util/retry.h"
 
 namespace weir::replication {
@@ -119,7 +120,7 @@ void check_etcd_ports(const ReplicaOptions& options) {
 }
 
 std::optional<File> try_lock_etcd_directory(const ReplicaOptions& options) {
-  File file = File::open(options.data_directory / "etcd.lock", O_RDONLY | O_CREAT);
+  File file = open_with_flags(options.data_directory / "etcd.lock", O_RDONLY | O_CREAT);
   return file.try_lock() ? std::optional(std::move(file)) : std::nullopt;
 }
 
@@ -127,7 +128,7 @@ std::optional<File> try_lock_etcd_directory(const ReplicaOptions& options) {
 // inherited: ETCD_* variables would override flags, and proxy variables would reroute Raft traffic.
 EtcdProcess::EtcdProcess(const ReplicaOptions& options, const EtcdBootstrap& bootstrap,
                          const File& directory_lock)
-    : log_file_(File::open(get_etcd_log_path(options), O_RDWR | O_CREAT | O_APPEND)),
+    : log_file_(open_with_flags(get_etcd_log_path(options), O_RDWR | O_CREAT | O_APPEND)),
       process_({.arguments = make_arguments(options, bootstrap),
                 .added_environment = get_etcd_environment(),
                 .is_environment_inherited = false,

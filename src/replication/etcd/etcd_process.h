@@ -1,7 +1,7 @@
 #pragma once
 
+#include "platform/child_process.h"
 #include "replication/options/replica_options.h"
-#include "util/child_process.h"
 
 namespace weir::replication {
 

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "platform/random.h"
 #include "util/text.h"
 
 namespace weir::replication {

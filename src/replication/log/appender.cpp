@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "platform/random.h"
+
 namespace weir::replication {
 namespace {
 

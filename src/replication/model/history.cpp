@@ -1,5 +1,6 @@
 #include "replication/model/history.h"
 
+#include "platform/random.h"
 #include "replication/model/format_level.h"
 #include "replication/model/offloaded_segments.h"
 #include "replication/model/refs.h"

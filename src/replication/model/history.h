@@ -14,6 +14,7 @@
 
 #pragma once
 
+#include "platform/random.h"
 #include "replication/model/members.h"
 #include "replication/state/command.h"
 

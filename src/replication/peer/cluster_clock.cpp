@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "util/age_timer.h"
+#include "platform/age_timer.h"
 
 namespace weir::replication {
 namespace {

@@ -2,9 +2,9 @@
 
 #include <mutex>
 
+#include "platform/threads.h"
 #include "replication/peer/clock_estimator.h"
 #include "replication/peer/voter_client.h"
-#include "util/threads.h"
 
 namespace weir::replication {
 

@@ -1,11 +1,10 @@
 #include "replication/peer/latency_monitor.h"
 
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 
-#include "util/file.h"
+#include "platform/file.h"
 
 namespace weir::replication {
 namespace {
@@ -146,7 +145,7 @@ void LatencyMonitor::measure_disk() {
   sync_start_time_ = start;
   lock.unlock();
   try {
-    const File file = File::open(options_.data_directory / "disk-probe", O_WRONLY | O_CREAT);
+    const File file = File::open(options_.data_directory / "disk-probe", OpenMode::write_or_create);
     file.write_at(0, "\n");
     file.sync();
   } catch (const Error& error) {

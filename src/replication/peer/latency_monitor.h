@@ -6,8 +6,8 @@
 #include <array>
 #include <map>
 
+#include "platform/threads.h"
 #include "replication/peer/voter_client.h"
-#include "util/threads.h"
 
 namespace weir::replication {
 

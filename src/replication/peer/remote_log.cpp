@@ -1,5 +1,7 @@
 #include "replication/peer/remote_log.h"
 
+#include "platform/random.h"
+
 namespace weir::replication {
 namespace {
 

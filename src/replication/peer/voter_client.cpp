@@ -4,9 +4,9 @@
 
 #include <algorithm>
 
+#include "platform/threads.h"
 #include "replication/model/history.h"
 #include "replication/state/snapshot.h"
-#include "util/threads.h"
 
 namespace weir::replication {
 namespace {

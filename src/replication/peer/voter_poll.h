@@ -2,8 +2,8 @@
 
 #include <map>
 
+#include "platform/threads.h"
 #include "replication/model/members.h"
-#include "util/threads.h"
 
 namespace weir::replication {
 

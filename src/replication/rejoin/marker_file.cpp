@@ -37,7 +37,7 @@ std::optional<Record> read_record(const Path& path) {
 void write_record(const Path& path, const auto& record) {
   const Path temporary_path = path.string() + ".new";
   write_file(temporary_path, wrap_in_envelope(serialize(record)), 0600);
-  rename_file(temporary_path, path);
+  publish_file(temporary_path, path);
 }
 
 }  // namespace
@@ -47,7 +47,7 @@ MarkerFile::MarkerFile(const Path& runtime_directory, const Path& data_directory
                              ? Path(fmt::format("/dev/shm/weir-{}", ::geteuid()))
                              : runtime_directory;
   create_private_directory(directory);
-  const std::string canonical_path = std::filesystem::weakly_canonical(data_directory).string();
+  const std::string canonical_path = weakly_canonical(data_directory).string();
   path_ = directory / fmt::format("{:016x}.marker", compute_checksum(canonical_path));
   history_path_ = path_.string() + ".history";
 }

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "platform/file.h"
 #include "replication/rejoin/rejoin_controller.h"
-#include "util/file.h"
 
 namespace weir::replication {
 

@@ -6,7 +6,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include "util/file.h"
+#include "platform/file.h"
 #include "util/text.h"
 
 namespace weir::replication {
@@ -88,12 +88,12 @@ void MembershipFile::accept_copy() const {
 }
 
 void MembershipFile::write_record(const MembershipRecord& record) const {
-  const Path directory = std::filesystem::absolute(options_.membership_file).parent_path();
+  const Path directory = absolute(options_.membership_file).parent_path();
   File file = File::create_unique(directory, "tmp_");
   absl::Cleanup remove_temporary_file = [&] { ::unlink(file.get_path().c_str()); };
   file.write(wrap_in_envelope(serialize(FileContent{record, read_birth_time_ns(file.get_path())})));
   file.sync();
-  rename_file(file.get_path(), options_.membership_file);
+  publish_file(file.get_path(), options_.membership_file);
   std::move(remove_temporary_file).Cancel();
   sync_directory(directory);
 }

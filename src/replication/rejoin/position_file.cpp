@@ -2,8 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "platform/file.h"
 #include "replication/log/log.h"
-#include "util/file.h"
 #include "util/text.h"
 
 namespace weir::replication {

@@ -13,10 +13,11 @@
 
 #include <mutex>
 
+#include "platform/file_system.h"
+#include "platform/threads.h"
 #include "replication/log/applied_state.h"
 #include "replication/model/history.h"
 #include "replication/options/replica_options.h"
-#include "util/threads.h"
 
 namespace weir::replication {
 

@@ -5,6 +5,8 @@
 #include <rocksdb/write_batch.h>
 #include <spdlog/spdlog.h>
 
+#include "platform/linux/system_call.h"
+
 namespace weir::replication {
 namespace {
 
@@ -98,7 +100,7 @@ State StateStore::load() {
 
 void StateStore::open_and_read() {
   create_directories_durably(directory_);
-  directory_file_ = File::open(directory_, O_RDONLY | O_DIRECTORY);
+  directory_file_ = open_with_flags(directory_, O_RDONLY | O_DIRECTORY);
   std::unique_ptr<rocksdb::DB> database = open_database(*directory_file_);
   OrderedMap map;
   uint64_t checksum = 0;

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "platform/file.h"
 #include "replication/state/state.h"
-#include "util/file.h"
 
 namespace rocksdb {
 class DB;

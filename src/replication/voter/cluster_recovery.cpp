@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "platform/random.h"
 #include "replication/etcd/etcd_process.h"
 #include "replication/etcd/workarounds/wal_reader.h"
 #include "replication/model/history.h"

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "platform/random.h"
 #include "replication/etcd/workarounds/exit_cause.h"
 #include "replication/model/history.h"
 #include "replication/voter/start_checks.h"

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "platform/threads.h"
 #include "replication/etcd/etcd_process.h"
 #include "replication/etcd/workarounds/wal_reader.h"
 #include "replication/peer/voter_client.h"
@@ -7,7 +8,6 @@
 #include "replication/rejoin/membership_file.h"
 #include "replication/rejoin/position_file.h"
 #include "replication/voter/history_fence.h"
-#include "util/threads.h"
 
 namespace weir::replication {
 

@@ -2,12 +2,12 @@
 
 #include <algorithm>
 
+#include "platform/threads.h"
 #include "replication/etcd/etcd_process.h"
 #include "replication/etcd/workarounds/wal_reader.h"
 #include "replication/model/history.h"
 #include "replication/rejoin/membership_file.h"
 #include "util/text.h"
-#include "util/threads.h"
 
 namespace weir::replication {
 namespace {

@@ -5,9 +5,9 @@
 
 #pragma once
 
+#include "platform/file.h"
 #include "replication/rejoin/rejoin_controller.h"
 #include "replication/state/state.h"
-#include "util/file.h"
 
 namespace weir::replication {
 

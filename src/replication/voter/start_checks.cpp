@@ -67,7 +67,7 @@ void archive_etcd_directory(const ReplicaOptions& options) {
   if (std::filesystem::exists(directory)) {
     const Path archive_directory = directory.string() + ".before-recovery";
     std::filesystem::remove_all(archive_directory);
-    rename_file(directory, archive_directory);
+    publish_file(directory, archive_directory);
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "platform/random.h"
 #include "replication/model/backups.h"
 #include "replication/model/offloaded_segments.h"
 #include "replication/model/receipts.h"

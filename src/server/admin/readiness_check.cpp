@@ -1,6 +1,6 @@
 #include "server/admin/readiness_check.h"
 
-#include "util/memory_limit.h"
+#include "platform/memory_limit.h"
 #include "util/text.h"
 
 namespace weir::server {

@@ -11,10 +11,10 @@
 
 #include <mutex>
 
+#include "platform/age_timer.h"
+#include "platform/threads.h"
 #include "replication/replica.h"
 #include "server/http/router.h"
-#include "util/age_timer.h"
-#include "util/threads.h"
 
 namespace weir::server {
 

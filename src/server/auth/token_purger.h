@@ -1,8 +1,8 @@
 #pragma once
 
+#include "platform/threads.h"
 #include "replication/model/users.h"
 #include "replication/replica.h"
-#include "util/threads.h"
 
 namespace weir::server {
 

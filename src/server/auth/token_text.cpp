@@ -2,6 +2,7 @@
 
 #include <openssl/crypto.h>
 
+#include "platform/random.h"
 #include "util/text.h"
 #include "wire/token.h"
 

@@ -1,8 +1,8 @@
 #include "server/bundles/piece_builder.h"
 
+#include "platform/threads.h"
 #include "server/native/record_encoder.h"
 #include "util/blocking.h"
-#include "util/threads.h"
 #include "wire/delta_group.h"
 
 namespace weir::server {

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "platform/file_system.h"
 #include "util/codec.h"
 #include "util/text.h"
 
@@ -41,7 +42,7 @@ Footer read_footer(const File& file) {
 }
 
 Bytes read_key(const Path& path) {
-  const File file = File::open(path, O_RDONLY);
+  const File file = File::open(path, OpenMode::read);
   const Footer footer = read_footer(file);
   Bytes key(footer.key_size, '\0');
   file.read_at(footer.piece_size, key);
@@ -53,11 +54,6 @@ uint64_t compute_file_checksum(const Path& path, const PieceContent& content) {
   CallbackSink sink([&](ByteView block) { checksum = compute_checksum(block, checksum); });
   content.write_to(sink);
   return checksum;
-}
-
-void try_remove_file(const Path& path) {
-  std::error_code ignored;
-  std::filesystem::remove(path, ignored);
 }
 
 }  // namespace
@@ -155,7 +151,7 @@ void PieceStore::add_piece(replication::RepositoryId repository, ByteView key,
     Encoder(tail).write_fixed(compute_file_checksum(path, content));
     std::error_code ignored;
     std::filesystem::create_directories(directory_, ignored);
-    File file = File::open(path, O_WRONLY | O_CREAT | O_TRUNC);
+    File file = File::open(path, OpenMode::overwrite);
     content.write_to(file);
     file.write(tail);
     add_entry(std::move(entry));
@@ -230,7 +226,7 @@ Path PieceStore::get_path(const Entry& entry) const {
 
 PieceContent PieceStore::read_piece(const Entry& entry) const {
   PieceContent content;
-  content.file_ = std::make_shared<const File>(File::open(get_path(entry), O_RDONLY));
+  content.file_ = std::make_shared<const File>(File::open(get_path(entry), OpenMode::read));
   const Footer footer = read_footer(*content.file_);
   content.size_ = footer.piece_size;
   content.digest_ = entry.digest;

@@ -2,6 +2,7 @@
 
 #include <atomic>
 
+#include "platform/random.h"
 #include "replication/replicated_log.h"
 
 namespace weir::server {

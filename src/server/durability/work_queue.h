@@ -6,7 +6,7 @@
 #include <list>
 #include <mutex>
 
-#include "util/worker_thread.h"
+#include "platform/worker_thread.h"
 
 namespace weir::server {
 

@@ -54,7 +54,7 @@ bool DiskCache::try_read(const std::string& key, uint32_t offset, MutableByteVie
         !contains(block->cached_bytes, Interval(offset, offset + buffer.size()))) {
       return false;
     }
-    const File file = File::open(get_path(key), O_RDONLY);
+    const File file = File::open(get_path(key), OpenMode::read);
     lock.unlock();
     file.read_at(offset, buffer);
     return true;
@@ -75,7 +75,7 @@ void DiskCache::write(const std::string& key, uint32_t offset, ByteView data) {
       block->is_loaded = true;
     }
     const uint64_t serial_number = block->serial_number;
-    const File file = File::open(get_path(key), O_WRONLY | O_CREAT);
+    const File file = File::open(get_path(key), OpenMode::write_or_create);
     lock.unlock();
     file.write_at(offset, data);
 
@@ -145,7 +145,7 @@ DiskCache::Block& DiskCache::add_block(const std::string& key) {
 
 void DiskCache::load_ranges(Block& block) const {
   try {
-    const File file = File::open(get_path(block.key), O_RDONLY);
+    const File file = File::open(get_path(block.key), OpenMode::read);
     const uint64_t list_bytes =
         std::clamp<uint64_t>(file.get_size(), kBlockBytes, uint64_t{2} * kBlockBytes) - kBlockBytes;
     Bytes list(list_bytes / kListedRangeBytes * kListedRangeBytes, '\0');

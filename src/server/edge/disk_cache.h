@@ -6,7 +6,7 @@
 #include <list>
 #include <mutex>
 
-#include "util/file.h"
+#include "platform/file.h"
 
 namespace weir::server {
 

@@ -4,7 +4,7 @@
 
 #include "net/queue_progress.h"
 #include "net/server/handshake_queue.h"
-#include "util/memory_limit.h"
+#include "platform/memory_limit.h"
 #include "util/text.h"
 
 namespace weir::server {

@@ -8,13 +8,13 @@
 #include <memory>
 
 #include "net/exchange.h"
+#include "platform/memory_limit.h"
+#include "platform/threads.h"
 #include "server/http/admission_queue.h"
 #include "server/http/outage_wait.h"
 #include "server/http/request_memory.h"
 #include "util/blocking.h"
 #include "util/cancellation_check.h"
-#include "util/memory_limit.h"
-#include "util/threads.h"
 
 namespace weir::server {
 

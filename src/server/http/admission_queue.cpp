@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "platform/memory_limit.h"
 #include "util/error.h"
-#include "util/memory_limit.h"
 #include "util/text.h"
 
 namespace weir::server {

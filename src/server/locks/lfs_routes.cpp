@@ -2,6 +2,7 @@
 #include <fmt/chrono.h>
 #include <fmt/ranges.h>
 
+#include "platform/random.h"
 #include "replication/model/refs.h"
 #include "server/auth/lock_rights.h"
 #include "server/http/json_body.h"

@@ -1,8 +1,8 @@
 #include "server/maintenance/live_set.h"
 
 #include "graph/object_selection.h"
+#include "platform/threads.h"
 #include "storage/chunk_reader.h"
-#include "util/threads.h"
 
 namespace weir::server {
 namespace {

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "platform/threads.h"
 #include "util/codec.h"
-#include "util/threads.h"
 #include "wire/protocol.h"
 
 namespace weir::server {

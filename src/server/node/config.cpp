@@ -6,12 +6,12 @@
 
 #include <algorithm>
 
+#include "platform/memory_limit.h"
+#include "platform/threads.h"
 #include "replication/etcd/etcd_process.h"
 #include "server/node/config_table.h"
 #include "server/node/sign_in_config.h"
-#include "util/memory_limit.h"
 #include "util/text.h"
-#include "util/threads.h"
 
 namespace weir::server {
 namespace {
@@ -65,7 +65,7 @@ void read_external_path(ConfigTable& table, const std::string& key,
   }
   std::error_code error;  // The component that opens a path reports why it is inaccessible.
   const Path relative_path = std::filesystem::relative(path, options.data_directory, error);
-  if (!relative_path.empty() && *relative_path.begin() != "..") {
+  if (!relative_path.empty() && relative_path.get_first_name() != "..") {
     table.fail(key, fmt::format("expected a path outside data_directory {}",
                                 quote_text(options.data_directory.string())));
   }
@@ -91,7 +91,7 @@ void read_identity(ConfigTable& table, NodeConfig& config) {
 // of the service's user may be able to write the configuration's directory, or may use a copy of
 // the configuration, and `recover` must still update the service's file.
 Path get_default_membership_file(const Path& config_path, const std::string& node_name) {
-  const Path config_directory = std::filesystem::absolute(config_path).parent_path();
+  const Path config_directory = absolute(config_path).parent_path();
   const Path package_directory = "/var/lib/weir-membership";
   struct stat file_status{};
   const bool owns_package_file =

@@ -44,7 +44,7 @@ void ConfigTable::read_path(const std::string& key, Path& value) {
       fail(key,
            "a leading ~ is not expanded; expected an absolute path, or one relative to this file");
     }
-    value = (std::filesystem::absolute(path_).parent_path() / *text).lexically_normal();
+    value = (absolute(path_).parent_path() / *text).lexically_normal();
   }
 }
 

@@ -4,9 +4,9 @@
 
 #include <set>
 
+#include "platform/file.h"
 #include "util/clock.h"
 #include "util/error.h"
-#include "util/file.h"
 
 namespace weir::server {
 

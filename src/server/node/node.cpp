@@ -1,6 +1,5 @@
 #include "server/node/node.h"
 
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
 #include "server/admin/backup_routes.h"
@@ -64,7 +63,7 @@ void check_directory_ownership(const Path& directory) {
 File lock_data_directory(const Path& directory) {
   create_directories_durably(directory);
   check_directory_ownership(directory);
-  File lock = File::open(directory / "lock", O_RDWR | O_CREAT);
+  File lock = File::open(directory / "lock", OpenMode::read_write_or_create);
   if (!poll_until([&] { return lock.try_lock(); }, kLockTimeout, kLockPollInterval)) {
     throw Error(ErrorCode::conflict, "another process is using data directory {}",
                 directory.string());

@@ -3,11 +3,11 @@
 #include <algorithm>
 #include <ctime>
 
+#include "platform/memory_limit.h"
 #include "replication/model/backups.h"
 #include "server/auth/expiring_tokens.h"
 #include "server/metrics/work_counters.h"
 #include "server/repository/segment_repair.h"
-#include "util/memory_limit.h"
 #include "util/text.h"
 
 namespace weir::server {

@@ -7,7 +7,7 @@
 #include <cstddef>
 #include <cstdlib>
 
-#include "util/file.h"
+#include "platform/file.h"
 
 namespace weir::server {
 

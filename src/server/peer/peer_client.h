@@ -5,10 +5,10 @@
 #include <absl/functional/function_ref.h>
 
 #include "net/http_client.h"
+#include "platform/threads.h"
 #include "replication/replica.h"
 #include "server/http/admission.h"
 #include "util/single_flight.h"
-#include "util/threads.h"
 
 namespace weir::server {
 

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "net/write_outcome.h"
+#include "platform/random.h"
 #include "server/push/push_reporter.h"
 #include "server/push/receive_pack_request.h"
 #include "server/push/replayable_source.h"

@@ -2,6 +2,7 @@
 
 #include "git/commit.h"
 #include "git/ref_name.h"
+#include "platform/random.h"
 #include "replication/model/resent_pushes.h"
 #include "replication/model/submits.h"
 #include "server/checks/rule_check.h"

@@ -3,10 +3,10 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
+#include "platform/threads.h"
 #include "replication/model/entry_deletions.h"
 #include "server/repository/repository.h"
 #include "util/outage.h"
-#include "util/threads.h"
 
 namespace weir::server {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <atomic>
 
-#include "util/file.h"
-#include "util/threads.h"
+#include "platform/file.h"
+#include "platform/threads.h"
 
 namespace weir::server {
 

@@ -4,7 +4,7 @@
 #include <functional>
 #include <mutex>
 
-#include "util/file.h"
+#include "platform/file.h"
 
 namespace weir::server {
 

@@ -143,7 +143,7 @@ void RepositoryRegistry::remove_erased_directories() {
   const replication::StatePtr state = replica_.get_state();
   std::error_code error;
   for (const auto& entry : std::filesystem::directory_iterator(directory_, error)) {
-    const std::optional<uint64_t> id = parse_unsigned(entry.path().filename().native());
+    const std::optional<uint64_t> id = parse_unsigned(entry.path().filename().string());
     if (!id || replication::find_repository(*state, *id) || is_open(*id)) {
       continue;
     }

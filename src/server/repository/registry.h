@@ -2,9 +2,9 @@
 
 #include <map>
 
+#include "platform/threads.h"
 #include "replication/replica.h"
 #include "server/repository/repository.h"
-#include "util/threads.h"
 
 namespace weir::server {
 

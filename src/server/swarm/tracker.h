@@ -18,6 +18,7 @@
 #include <deque>
 #include <mutex>
 
+#include "platform/random.h"
 #include "wire/swarm.h"
 
 namespace weir::server {

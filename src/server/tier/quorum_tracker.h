@@ -6,8 +6,8 @@
 
 #include <mutex>
 
+#include "platform/threads.h"
 #include "replication/replica.h"
-#include "util/threads.h"
 
 namespace weir::server {
 

@@ -2,11 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
+#include "platform/random.h"
+#include "platform/threads.h"
 #include "replication/model/offloaded_segments.h"
 #include "server/http/json_body.h"
 #include "server/tier/writer_fence.h"
 #include "util/text.h"
-#include "util/threads.h"
 
 namespace weir::server {
 namespace {

@@ -3,10 +3,10 @@
 #include <atomic>
 
 #include "net/http_client.h"
+#include "platform/threads.h"
 #include "server/tier/bucket.h"
 #include "server/tier/store_health.h"
 #include "server/tier/tier_options.h"
-#include "util/threads.h"
 
 namespace weir::server {
 

@@ -2,9 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include "platform/threads.h"
 #include "server/tier/bucket_maintenance.h"
 #include "server/tier/segment_objects.h"
-#include "util/threads.h"
 
 namespace weir::server {
 namespace {

@@ -1,8 +1,8 @@
 #include "server/tier/segment_uploader.h"
 
+#include "platform/threads.h"
 #include "server/tier/segment_objects.h"
 #include "server/tier/tier_options.h"
-#include "util/threads.h"
 
 namespace weir::server {
 namespace {

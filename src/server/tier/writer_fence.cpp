@@ -5,6 +5,7 @@
 #include <ranges>
 #include <set>
 
+#include "platform/random.h"
 #include "replication/model/writer_tokens.h"
 #include "server/tier/segment_objects.h"
 #include "util/text.h"

@@ -3,8 +3,8 @@
 #include <condition_variable>
 #include <vector>
 
+#include "platform/threads.h"
 #include "replication/replica.h"
-#include "util/threads.h"
 
 namespace weir::server {
 

@@ -1,10 +1,11 @@
 #include "server/watch/routes.h"
 
+#include "platform/age_timer.h"
+#include "platform/random.h"
 #include "replication/model/protection.h"
 #include "replication/model/refs.h"
 #include "server/http/native_pattern.h"
 #include "server/watch/change_notifier.h"
-#include "util/age_timer.h"
 #include "wire/watch.h"
 #include "wire/watch.pb.h"
 

@@ -4,8 +4,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "platform/threads.h"
 #include "util/error.h"
-#include "util/threads.h"
 
 namespace weir::storage {
 namespace {

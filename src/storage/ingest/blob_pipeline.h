@@ -3,8 +3,8 @@
 
 #pragma once
 
+#include "platform/ordered_stages.h"
 #include "storage/ingest/pack_verifier.h"
-#include "util/ordered_stages.h"
 
 namespace weir::storage {
 

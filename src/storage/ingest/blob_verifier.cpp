@@ -2,10 +2,10 @@
 
 #include <libdeflate.h>
 
+#include "platform/ordered_stages.h"
 #include "storage/chunk_reader.h"
 #include "storage/ingest/collision_detection.h"
 #include "util/error.h"
-#include "util/ordered_stages.h"
 
 namespace weir::storage {
 namespace {

@@ -4,9 +4,9 @@
 
 #include "git/delta.h"
 #include "git/pack_stream.h"
+#include "platform/memory_limit.h"
 #include "storage/ingest/blob_pipeline.h"
 #include "util/error.h"
-#include "util/memory_limit.h"
 #include "util/text.h"
 
 namespace weir::storage {

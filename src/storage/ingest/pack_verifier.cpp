@@ -3,6 +3,7 @@
 #include "git/commit.h"
 #include "git/delta_resolver.h"
 #include "git/object_check.h"
+#include "platform/random.h"
 #include "storage/ingest/closure_check.h"
 #include "storage/ingest/collision_detection.h"
 #include "util/codec.h"

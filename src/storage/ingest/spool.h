@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "util/file.h"
+#include "platform/file.h"
 
 namespace weir::storage {
 

@@ -1,6 +1,5 @@
 #include "storage/segment/damaged_segments.h"
 
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
 #include "util/error.h"
@@ -19,12 +18,12 @@ void DamagedSegments::add(const SegmentId& id) {
 
 void DamagedSegments::add_durably(const SegmentId& id) {
   insert_id(id);
-  File::open(get_marker_path(id), O_WRONLY | O_CREAT).sync();
+  File::open(get_marker_path(id), OpenMode::write_or_create).sync();
   sync_directory(directory_);
 }
 
 void DamagedSegments::load_marker(const Path& path) {
-  const std::optional<SegmentId> id = SegmentId::try_parse_hex(path.stem().native());
+  const std::optional<SegmentId> id = SegmentId::try_parse_hex(path.stem().string());
   if (id && path == get_marker_path(*id)) {
     insert_id(*id);
   }

@@ -4,8 +4,8 @@
 #include <set>
 #include <vector>
 
+#include "platform/file.h"
 #include "storage/segment/segment_id.h"
-#include "util/file.h"
 
 namespace weir::storage {
 

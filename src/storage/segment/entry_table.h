@@ -5,9 +5,9 @@
 #include <vector>
 
 #include "git/object.h"
+#include "platform/file.h"
 #include "storage/segment/paged_array.h"
 #include "storage/segment/segment_id.h"
-#include "util/file.h"
 
 namespace weir::storage {
 

@@ -1,6 +1,5 @@
 #include "storage/segment/segment.h"
 
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
 #include "util/codec.h"
@@ -250,7 +249,7 @@ void Segment::make_durable() {
     const std::scoped_lock lock(path_mutex_);
     if (!is_durable()) {
       const Path final_path = environment_->get_path(get_id(), get_local_part());
-      rename_file(path_, final_path);
+      publish_file(path_, final_path);
       path_ = final_path;
     }
   }
@@ -316,7 +315,7 @@ void Segment::replace_file(const Path& staged_path, SegmentPart part, bool is_co
   Path previous_path;
   {
     const std::scoped_lock lock(path_mutex_);
-    rename_file(staged_path, final_path);
+    publish_file(staged_path, final_path);
     previous_path = std::exchange(path_, final_path);
     get_caches().open_files.erase(file_key_.exchange(allocate_file_key(part)));
   }
@@ -343,7 +342,7 @@ Segment::LocalFile Segment::open_local_file() const {
   if (!file) {
     const std::scoped_lock lock(path_mutex_);
     key = file_key_;
-    file = std::make_shared<File>(File::open(path_, O_RDONLY));
+    file = std::make_shared<File>(File::open(path_, OpenMode::read));
     get_caches().open_files.insert(key, file, StorageCaches::kOpenFileCost);
   }
   return {std::move(file), get_info().get_start_offset(static_cast<SegmentPart>(key & 1))};
@@ -434,7 +433,7 @@ void Segment::repair_range(uint64_t offset, ByteView intact_bytes) const {
     if (offset < get_info().get_start_offset(get_local_part())) {
       return;  // It has just been evicted.
     }
-    const File file = File::open(path_, O_WRONLY | O_CREAT);
+    const File file = File::open(path_, OpenMode::write_or_create);
     if (file.get_size() < get_info().size - get_info().get_start_offset(get_local_part())) {
       environment_->damaged->add(get_id());
     }

@@ -1,5 +1,6 @@
 #include "storage/segment/segment_id.h"
 
+#include "platform/random.h"
 #include "util/codec.h"
 #include "util/error.h"
 #include "util/text.h"

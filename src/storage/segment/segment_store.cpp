@@ -1,12 +1,11 @@
 #include "storage/segment/segment_store.h"
 
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
+#include "platform/threads.h"
 #include "storage/segment/entry_check.h"
 #include "storage/segment/suffix_replacement.h"
 #include "util/error.h"
-#include "util/threads.h"
 
 namespace weir::storage {
 namespace {
@@ -27,11 +26,11 @@ void check_entries(const File& file, const EntryTable& table, SegmentPart part) 
 // Returns whether the blob bytes at `whole_path` are intact too.
 bool overwrite_tail(const Path& whole_path, const Path& tail_path, const EntryTable& table) {
   replace_file_suffix(whole_path, table.get_info().tail_offset, [&](Sink& output) {
-    File tail = File::open(tail_path, O_RDONLY);
+    File tail = File::open(tail_path, OpenMode::read);
     copy_stream(tail, output);
   });
   try {
-    check_entries(File::open(whole_path, O_RDONLY), table, SegmentPart::whole);
+    check_entries(File::open(whole_path, OpenMode::read), table, SegmentPart::whole);
     return true;
   } catch (const Error& error) {
     spdlog::warn("{}", error.what());
@@ -73,7 +72,7 @@ SegmentStore::SegmentStore(const Path& directory, git::HashAlgorithm algorithm,
           std::move(find_duplicates)})) {
   create_directories_durably(directory);
   for (const auto& file : std::filesystem::directory_iterator(directory)) {
-    if (file.path().filename().native().starts_with(kStagedPrefix)) {
+    if (file.path().filename().string().starts_with(kStagedPrefix)) {
       std::filesystem::remove(file.path());
     }
     environment_->damaged->load_marker(file.path());
@@ -89,10 +88,10 @@ SegmentStore::SegmentStore(const Path& directory, git::HashAlgorithm algorithm,
 std::vector<StoredSegment> SegmentStore::list_segments() const {
   absl::flat_hash_map<SegmentId, SegmentPart> parts;
   for (const auto& file : std::filesystem::directory_iterator(get_directory())) {
-    const std::optional<SegmentId> id = SegmentId::try_parse_hex(file.path().stem().native());
-    if (id && file.path() == environment_->get_path(*id, SegmentPart::whole)) {
+    const std::optional<SegmentId> id = SegmentId::try_parse_hex(file.path().stem().string());
+    if (id && Path(file.path()) == environment_->get_path(*id, SegmentPart::whole)) {
       parts[*id] = SegmentPart::whole;
-    } else if (id && file.path() == environment_->get_path(*id, SegmentPart::tail)) {
+    } else if (id && Path(file.path()) == environment_->get_path(*id, SegmentPart::tail)) {
       parts.try_emplace(*id, SegmentPart::tail);
     }
   }
@@ -114,7 +113,7 @@ SegmentPointer SegmentStore::find_segment(const SegmentId& id) {
   }
   for (const SegmentPart part : {SegmentPart::whole, SegmentPart::tail}) {
     const Path path = environment_->get_path(id, part);
-    if (const std::optional<File> file = File::open_if_exists(path, O_RDONLY)) {
+    if (const std::optional<File> file = File::open_if_exists(path, OpenMode::read)) {
       return register_segment(std::make_shared<Segment>(
           environment_, read_or_restore_table(*file, id, part), path, part));
     }
@@ -190,7 +189,7 @@ void SegmentStore::recheck_damage(const Segment& segment) {
   }
   const std::scoped_lock lock(get_file_mutex(id));
   const SegmentPart part = segment.get_local_part();
-  if (const std::optional<File> file = File::open_if_exists(get_path(id, part), O_RDONLY)) {
+  if (const std::optional<File> file = File::open_if_exists(get_path(id, part), OpenMode::read)) {
     check_entries(*file, read_table(*file, id, part), part);
     file->sync();  // A repair in place is not synced.
     sync_directory(get_directory());
@@ -223,7 +222,7 @@ SegmentPointer SegmentStore::install_new_file(const File& staged, EntryTable tab
     is_intact = overwrite_tail(whole_path, staged.get_path(), table);
     part = SegmentPart::whole;
   } else {
-    rename_file(staged.get_path(), environment_->get_path(id, part));
+    publish_file(staged.get_path(), environment_->get_path(id, part));
     sync_directory(get_directory());
   }
   if (part == SegmentPart::whole) {
@@ -246,7 +245,7 @@ Bytes SegmentStore::read_unchecked_range(const SegmentId& id, uint64_t offset, u
     return buffer;
   }
   const std::optional<File> file =
-      File::open_if_exists(environment_->get_path(id, SegmentPart::whole), O_RDONLY);
+      File::open_if_exists(environment_->get_path(id, SegmentPart::whole), OpenMode::read);
   if (!file) {
     throw Error(ErrorCode::not_found, "segment {} is not whole on this node", id);
   }

@@ -2,8 +2,8 @@
 
 #include <atomic>
 
+#include "platform/file.h"
 #include "storage/segment/page_cache.h"
-#include "util/file.h"
 #include "util/lru_cache.h"
 #include "util/single_flight.h"
 

@@ -1,6 +1,5 @@
 #include "storage/segment/suffix_replacement.h"
 
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
 #include "storage/segment/segment_store.h"
@@ -28,7 +27,7 @@ void copy_readable_blocks(const File& file, uint64_t byte_count, Sink& output) {
 
 void replace_file_suffix(const Path& path, uint64_t offset,
                          absl::FunctionRef<void(Sink&)> write_suffix) {
-  const File file = File::open(path, O_RDWR);
+  const File file = File::open(path, OpenMode::read_write);
   try {
     uint64_t end = offset;
     CallbackSink output([&](ByteView bytes) {
@@ -49,7 +48,7 @@ void replace_file_suffix(const Path& path, uint64_t offset,
   write_suffix(output);
   output.flush();
   staged.get_file().sync();
-  rename_file(staged.get_file().get_path(), path);
+  publish_file(staged.get_file().get_path(), path);
   sync_directory(path.parent_path());
 }
 

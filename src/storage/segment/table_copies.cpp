@@ -1,6 +1,5 @@
 #include "storage/segment/table_copies.h"
 
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
 #include "storage/segment/suffix_replacement.h"
@@ -22,7 +21,7 @@ class TableCopies::FallbackReader final : public RemoteRangeReader {
       if (!table || offset < table->get_info().table_offset) {
         throw;
       }
-      File::open(copies_.get_path(id), O_RDONLY)
+      File::open(copies_.get_path(id), OpenMode::read)
           .read_at(offset - table->get_info().table_offset, buffer);
       if (!is_intact()) {
         throw;
@@ -49,7 +48,7 @@ void TableCopies::save_copy(const EntryTable& table) const {
   if (find_table(table.get_info().id)) {
     return;
   }
-  File file = File::open(get_path(table.get_info().id), O_WRONLY | O_CREAT | O_TRUNC);
+  File file = File::open(get_path(table.get_info().id), OpenMode::overwrite);
   BufferedSink output(file);
   table.write(output);
   output.flush();
@@ -78,7 +77,7 @@ std::shared_ptr<RemoteRangeReader> TableCopies::wrap_reader(
 
 std::optional<EntryTable> TableCopies::find_table(const SegmentId& id) const {
   try {
-    if (const std::optional<File> file = File::open_if_exists(get_path(id), O_RDONLY)) {
+    if (const std::optional<File> file = File::open_if_exists(get_path(id), OpenMode::read)) {
       if (EntryTable table = EntryTable::read_copy(*file); table.get_info().id == id) {
         return table;
       }

@@ -1,7 +1,5 @@
 // The files of a workspace.
 
-#include <fcntl.h>
-
 #include "client/store/loose_objects.h"
 #include "client/store/packed_refs.h"
 #include "client/store/promise_ledger.h"
@@ -46,7 +44,7 @@ void run_packed_refs(ByteView input) {
 void run_loose_object(ByteView input) {
   Bytes file;
   git::append_deflated(file, input, git::kNoCompression);
-  LooseObject(File::open(write_temporary_file("object", file), O_RDONLY)).read_object();
+  LooseObject(File::open(write_temporary_file("object", file), OpenMode::read)).read_object();
 }
 
 void run_promises(ByteView input) {

@@ -101,7 +101,7 @@ Result run_call(Fault fault, Space space, const char* name, Arguments... argumen
 bool is_memory_file(int descriptor) {
   std::error_code error;
   return std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(descriptor), error)
-      .native()
+      .string()
       .starts_with("/memfd:");
 }
 
@@ -121,7 +121,7 @@ bool should_fail_sync(int descriptor) {
   std::error_code error;
   const std::filesystem::path path =
       std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(descriptor), error);
-  return path.native().starts_with(directory) && std::filesystem::is_regular_file(path, error);
+  return path.string().starts_with(directory) && std::filesystem::is_regular_file(path, error);
 }
 
 int open_file(int directory, const char* path, int flags, va_list arguments) {

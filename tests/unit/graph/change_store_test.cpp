@@ -1,6 +1,5 @@
 #include "graph/index/change_store.h"
 
-#include <fcntl.h>
 #include <gmock/gmock.h>
 
 #include <algorithm>
@@ -43,8 +42,9 @@ class ChangeStoreTest : public testing::Test {
   File open_unnamed_file() const {
     for (const auto& link : std::filesystem::directory_iterator("/proc/self/fd")) {
       std::error_code ignored;
-      if (std::filesystem::read_symlink(link, ignored).parent_path() == directory.get_path()) {
-        return File::open(link, O_RDWR);
+      if (Path(std::filesystem::read_symlink(link, ignored)).parent_path() ==
+          directory.get_path()) {
+        return File::open(link.path(), OpenMode::read_write);
       }
     }
     throw std::logic_error("the store has no file");

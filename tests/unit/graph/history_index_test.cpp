@@ -6,10 +6,10 @@
 
 #include "graph/object_selection.h"
 #include "graph/query/object_versions.h"
+#include "platform/threads.h"
 #include "support/data_limit.h"
 #include "support/error_matchers.h"
 #include "support/object_fixture.h"
-#include "util/threads.h"
 
 namespace weir::graph {
 namespace {

@@ -6,8 +6,9 @@
 #include "net/delayed_response.h"
 #include "net/http_client.h"
 #include "net/server/http_server.h"
+#include "platform/random.h"
+#include "platform/threads.h"
 #include "support/error_matchers.h"
-#include "util/threads.h"
 
 namespace weir::net {
 namespace {

@@ -4,6 +4,7 @@
 #include "net/http_client.h"
 #include "net/server/http_server.h"
 #include "net/server/socket.h"
+#include "platform/random.h"
 #include "support/error_matchers.h"
 #include "util/retry.h"
 

@@ -1,7 +1,7 @@
+#include "platform/threads.h"
 #include "replication/etcd/etcd_client.h"
 #include "replication/test_cluster.h"
 #include "replication/test_values.h"
-#include "util/threads.h"
 
 namespace weir::replication {
 namespace {

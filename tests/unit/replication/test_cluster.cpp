@@ -7,7 +7,7 @@
 #include <random>
 
 #include "net/certificate_authority.h"
-#include "util/threads.h"
+#include "platform/threads.h"
 
 namespace weir::replication {
 namespace {

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "platform/random.h"
 #include "server/native/checkout/checkout_planner.h"
 #include "server/native/checkout/slice_key.h"
 #include "server/native/record_cache.h"

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "util/file.h"
+#include "platform/file.h"
 
 namespace weir::server {
 namespace {

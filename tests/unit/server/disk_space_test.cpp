@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <array>
 
+#include "platform/threads.h"
 #include "util/error.h"
-#include "util/threads.h"
 
 namespace weir::server {
 namespace {

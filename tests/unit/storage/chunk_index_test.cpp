@@ -3,10 +3,10 @@
 #include <set>
 #include <thread>
 
+#include "platform/threads.h"
 #include "storage/chunk_reader.h"
 #include "storage/segment/segment_writer.h"
 #include "test_repository.h"
-#include "util/threads.h"
 
 namespace weir::storage {
 namespace {
@@ -178,7 +178,7 @@ TEST_F(ChunkIndexTest, DamageToAnyFileNeverHidesAChunk) {
       database.reset();
       std::filesystem::remove_all(index_directory);
       std::filesystem::copy(intact, index_directory);
-      const Path path = index_directory / file.path().filename();
+      const Path path = index_directory / Path(file.path().filename());
       Bytes content = read_file(path);
       content[random() % content.size()] ^= 4;
       write_file(path, damage == 0 ? content.substr(0, content.size() / 2) : content);

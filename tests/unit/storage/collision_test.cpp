@@ -5,12 +5,12 @@
 #include <git2.h>
 
 #include "git/chunking/blob_chunker.h"
+#include "platform/threads.h"
 #include "storage/ingest/collision_detection.h"
 #include "storage/ingest/ingest_chunked.h"
 #include "storage/ingest/pending_segments.h"
 #include "storage/segment/segment_writer.h"
 #include "test_repository.h"
-#include "util/threads.h"
 
 namespace {
 

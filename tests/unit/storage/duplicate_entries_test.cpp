@@ -1,7 +1,5 @@
 // An id that is stored twice, after two pushes have overlapped.
 
-#include <fcntl.h>
-
 #include "storage/chunk_reader.h"
 #include "storage/rewrite/rewrite_plan.h"
 #include "test_repository.h"
@@ -30,7 +28,7 @@ class DuplicateEntries : public testing::TestWithParam<size_t> {
     const std::vector<EntryLocation> copies = reader.list_copies(ordinal);
     ASSERT_EQ(copies.size(), 2);
     const EntryLocation& copy = copies[GetParam()];
-    File::open(store.get_path(copy.segment->get_id(), SegmentPart::whole), O_WRONLY)
+    File::open(store.get_path(copy.segment->get_id(), SegmentPart::whole), OpenMode::write)
         .write_at(copy.get_entry().offset, "damage");
   }
 
@@ -134,7 +132,7 @@ TEST_P(DuplicateEntries, BlobIsUnrecoverableOnlyWithNoIntactCopyOfAChunk) {
   EXPECT_FALSE(checker.is_unrecoverable(reader, reader.get_ordinal(id)));
   const EntryLocation copy =
       reader.list_copies(reader.find_chunk(chunk_id).value())[1 - GetParam()];
-  File::open(store.get_path(copy.segment->get_id(), SegmentPart::whole), O_WRONLY)
+  File::open(store.get_path(copy.segment->get_id(), SegmentPart::whole), OpenMode::write)
       .write_at(copy.get_entry().offset, "damage");
   EXPECT_TRUE(checker.is_unrecoverable(reader, reader.get_ordinal(id)));
 }

@@ -1,5 +1,6 @@
 #include "git/commit.h"
 #include "git/tree.h"
+#include "platform/random.h"
 #include "storage/segment/segment_writer.h"
 #include "test_repository.h"
 

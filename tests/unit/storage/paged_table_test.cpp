@@ -1,9 +1,8 @@
-#include <fcntl.h>
 
+#include "platform/threads.h"
 #include "storage/index/location_table.h"
 #include "storage/ingest/ingest_chunked.h"
 #include "test_repository.h"
-#include "util/threads.h"
 
 namespace weir::storage {
 namespace {
@@ -62,7 +61,7 @@ SegmentPointer write_chunk_segment(TestRepository& repository, ByteView chunk) {
 // Flips a bit in every page of the table. Returns the intact file.
 Bytes damage_table(const Path& path, const Segment& segment) {
   Bytes intact = read_file(path);
-  const File file = File::open(path, O_WRONLY);
+  const File file = File::open(path, OpenMode::write);
   for (uint64_t offset = segment.get_info().table_offset; offset < intact.size(); offset += 1000) {
     file.write_at(offset, Bytes(1, static_cast<char>(intact[offset] ^ 1)));
   }
@@ -124,7 +123,7 @@ TEST(PagedTable, AScrubRepairsAPageFromACopyThatIsDamagedInAnother) {
   const Path path = repository.directory.get_path() / (segment->get_id().to_hex() + ".segment");
   const Bytes intact = read_file(path);
   const uint64_t ids_offset = segment->get_info().table_offset + (kBlobCount * sizeof(Entry));
-  File::open(path, O_WRONLY).write_at(ids_offset, "damage");
+  File::open(path, OpenMode::write).write_at(ids_offset, "damage");
   peer->bytes = intact;
   peer->bytes[ids_offset + PageCache::kPageBytes] ^= 1;
 
@@ -142,7 +141,8 @@ TEST(PagedTable, AnUpdateThatCannotReadATableChangesNothing) {
   const Path path = repository.directory.get_path() / (segment->get_id().to_hex() + ".segment");
   const Bytes intact = read_file(path);
   // Only the last ids are damaged, so the update fails after it has inserted the others.
-  File::open(path, O_WRONLY).write_at(intact.size() - (50 * kKibibyte), Bytes(40 * kKibibyte, 'x'));
+  File::open(path, OpenMode::write)
+      .write_at(intact.size() - (50 * kKibibyte), Bytes(40 * kKibibyte, 'x'));
   for (EntryIndex index = 0; index < kBlobCount; ++index) {
     segment->get_table().get_entry(index);  // Evicts the ids.
   }

@@ -1,9 +1,9 @@
-#include <fcntl.h>
 
 #include "git/tree.h"
+#include "platform/random.h"
+#include "platform/threads.h"
 #include "storage/segment/segment_writer.h"
 #include "test_repository.h"
-#include "util/threads.h"
 
 namespace weir::storage {
 namespace {
@@ -39,7 +39,7 @@ Path get_segment_path(const TestRepository& repository, const SegmentId& id) {
 }
 
 void flip_bit(const Path& path, uint64_t offset) {
-  const File file = File::open(path, O_RDWR);
+  const File file = File::open(path, OpenMode::read_write);
   Bytes byte(1, '\0');
   file.read_at(offset, byte);
   byte[0] ^= 1;

@@ -4,7 +4,7 @@
 #include <sstream>
 
 #include "git/object.h"
-#include "util/child_process.h"
+#include "platform/child_process.h"
 #include "util/error.h"
 
 namespace weir {

@@ -2,8 +2,8 @@
 
 #include <thread>
 
+#include "platform/threads.h"
 #include "util/lru_cache.h"
-#include "util/threads.h"
 
 namespace weir {
 namespace {

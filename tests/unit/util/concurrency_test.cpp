@@ -1,9 +1,9 @@
 #include <latch>
 
+#include "platform/threads.h"
 #include "support/error_matchers.h"
 #include "util/lru_cache.h"
 #include "util/single_flight.h"
-#include "util/threads.h"
 
 namespace weir {
 namespace {

@@ -9,9 +9,9 @@
 #include "bench/engine/loads/follow/trunk.h"
 #include "bench/engine/random.h"
 #include "client/following/follow_schedule.h"
+#include "platform/threads.h"
 #include "util/retry.h"
 #include "util/text.h"
-#include "util/threads.h"
 
 namespace weir::bench {
 namespace {

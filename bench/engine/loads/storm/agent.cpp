@@ -6,7 +6,7 @@
 #include "client/fetch/history_slices.h"
 #include "git/tree.h"
 #include "git/tree_diff.h"
-#include "util/threads.h"
+#include "platform/threads.h"
 #include "wire/protocol.h"
 
 namespace weir::bench {

@@ -7,7 +7,7 @@
 #include "bench/engine/random.h"
 #include "bench/engine/target/deployment.h"
 #include "client/transport/remote.h"
-#include "util/threads.h"
+#include "platform/threads.h"
 
 namespace weir::bench {
 

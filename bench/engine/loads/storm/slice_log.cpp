@@ -1,7 +1,7 @@
 #include "bench/engine/loads/storm/slice_log.h"
 
 #include "client/fetch/history_slices.h"
-#include "util/threads.h"
+#include "platform/threads.h"
 
 namespace weir::bench {
 

@@ -1,7 +1,5 @@
 #include "cli/server/dev_cluster/dev_cluster.h"
 
-#include <fcntl.h>
-
 #include <deque>
 #include <nlohmann/json.hpp>
 
@@ -9,9 +7,9 @@
 #include "cli/server/dev_cluster/object_store_process.h"
 #include "cli/server/setup/administrator_token.h"
 #include "net/http_client.h"
+#include "platform/stop_signal.h"
 #include "replication/model/repositories.h"
 #include "replication/rejoin/membership_file.h"
-#include "util/stop_signal.h"
 #include "util/text.h"
 
 namespace weir::cli {
@@ -25,7 +23,7 @@ constexpr Milliseconds kExitPollInterval = 100ms;
 
 File lock_cluster_directory(const Path& directory) {
   create_directories_durably(directory);
-  File lock = File::open(directory / "lock", O_RDWR | O_CREAT);
+  File lock = File::open(directory / "lock", OpenMode::read_write_or_create);
   if (!lock.try_lock()) {
     throw Error(ErrorCode::conflict, "a cluster is already running in {}", directory.string());
   }
@@ -116,7 +114,7 @@ class DevCluster {
   void write_token() const {
     if (!get_first_config().is_authentication_disabled) {
       const std::string token = create_administrator_token(get_first_config(), "admin", "90d");
-      write_file_atomically(token_path_, token + "\n", S_IRUSR | S_IWUSR);
+      write_file_atomically(token_path_, token + "\n", kPrivatePermissions);
     }
   }
 
@@ -219,7 +217,7 @@ void run_dev_cluster(const DevClusterOptions& options) {
     replication::check_repository_name(name);
   }
   catch_stop_signals();
-  DevCluster cluster(std::filesystem::absolute(options.directory).lexically_normal(), options);
+  DevCluster cluster(absolute(options.directory).lexically_normal(), options);
   if (!cluster.wait_until_ready()) {
     return;
   }

@@ -1,7 +1,5 @@
 #include "cli/server/dev_cluster/node_process.h"
 
-#include <fcntl.h>
-
 #include <csignal>
 #include <thread>
 
@@ -13,8 +11,8 @@ constexpr std::chrono::seconds kExitTimeout{15};
 constexpr Milliseconds kExitPollInterval{10};
 
 ChildProcess start_process(const LocalNode& node) {
-  const File input = File::open("/dev/null", O_RDONLY);
-  const File log = File::open(node.log_path, O_WRONLY | O_CREAT | O_APPEND);
+  const File input = File::open("/dev/null", OpenMode::read);
+  const File log = File::open(node.log_path, OpenMode::append);
   const Path program = std::filesystem::read_symlink("/proc/self/exe");
   return ChildProcess({.arguments = {program, "run", "--config", node.config_path},
                        .input_descriptor = input.get_descriptor(),

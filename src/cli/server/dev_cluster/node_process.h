@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cli/server/dev_cluster/cluster_layout.h"
-#include "util/child_process.h"
+#include "platform/child_process.h"
 
 namespace weir::cli {
 

@@ -1,12 +1,11 @@
 #include "cli/server/dev_cluster/object_store_process.h"
 
-#include <fcntl.h>
-
 #include <algorithm>
 #include <csignal>
 #include <nlohmann/json.hpp>
 
 #include "net/aws_signature.h"
+#include "platform/random.h"
 #include "util/retry.h"
 #include "util/text.h"
 
@@ -51,7 +50,7 @@ Path write_identities(const Path& directory) {
                                    {"actions", {"Admin", "Read", "Write", "List"}}};
   const Path path = get_store_directory(directory) / "identities.json";
   write_file(path, nlohmann::json{{"identities", nlohmann::json::array({identity})}}.dump(),
-             S_IRUSR | S_IWUSR);
+             kPrivatePermissions);
   return path;
 }
 
@@ -75,8 +74,8 @@ ChildProcess start_service(const Path& directory, const PortRange& ports, Servic
   arguments.push_back(fmt::format("-port={}", port));
   arguments.push_back(fmt::format("-port.grpc={}", grpc_port));
   arguments.emplace_back(service == Service::s3 ? "-ip.bind=127.0.0.1" : "-ip=127.0.0.1");
-  const File input = File::open("/dev/null", O_RDONLY);
-  const File log = File::open(get_log_path(directory), O_WRONLY | O_CREAT | O_APPEND);
+  const File input = File::open("/dev/null", OpenMode::read);
+  const File log = File::open(get_log_path(directory), OpenMode::append);
   try {
     return ChildProcess({.arguments = arguments,
                          .directory = get_store_directory(directory),
@@ -138,7 +137,7 @@ std::vector<std::string> prepare_object_store(const Path& directory, const PortR
   if (!std::filesystem::exists(key_path)) {
     create_directories_durably(key_path.parent_path());
     write_file_atomically(key_path, encode_hex(generate_random_bytes(kSecretKeyBytes)),
-                          S_IRUSR | S_IWUSR);
+                          kPrivatePermissions);
   }
   return {"object_store.url=" + make_bucket_url(ports),
           fmt::format("object_store.access_key={}", kAccessKey),

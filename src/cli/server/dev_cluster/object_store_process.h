@@ -4,7 +4,7 @@
 
 #include "cli/server/dev_cluster/port_range.h"
 #include "net/http_client.h"
-#include "util/child_process.h"
+#include "platform/child_process.h"
 
 namespace weir::cli {
 

@@ -15,7 +15,7 @@ toml::table make_node_config(const replication::Member& self,
   toml::table config{{"name", self.name},
                      {"role", to_string(self.role)},
                      {"url", self.url},
-                     {"data_directory", data_directory.native()},
+                     {"data_directory", data_directory.string()},
                      {"voters", std::move(voter_tables)}};
   if (self.role == replication::Role::voter) {
     config.insert("etcd",

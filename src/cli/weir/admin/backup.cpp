@@ -1,4 +1,3 @@
-#include <fcntl.h>
 #include <fmt/chrono.h>
 
 #include <ranges>
@@ -6,8 +5,8 @@
 #include "cli/weir/admin/backup_directory.h"
 #include "cli/weir/admin/subcommands.h"
 #include "cli/weir/admin/table.h"
+#include "platform/threads.h"
 #include "util/text.h"
-#include "util/threads.h"
 #include "wire/backup_stream.h"
 
 namespace weir::cli {
@@ -277,7 +276,7 @@ void prepare_repository(AdminClient& client, const std::string& name,
 }
 
 void upload_file(AdminClient& client, const Path& path, const std::string& target) {
-  File file = File::open(path, O_RDONLY);
+  File file = File::open(path, OpenMode::read);
   net::ClientRequest request = client.make_request("PUT", target);
   request.body_source = &file;
   try {

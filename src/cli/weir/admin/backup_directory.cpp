@@ -1,21 +1,22 @@
 #include "cli/weir/admin/backup_directory.h"
 
-#include <fcntl.h>
-#include <sys/file.h>
-
 #include <ranges>
 
 #include "cli/weir/admin/backup_file.h"
+#include "platform/file_system.h"
+#include "platform/permissions.h"
+#include "platform/threads.h"
 #include "util/error.h"
 #include "util/json_parser.h"
 #include "util/text.h"
-#include "util/threads.h"
 #include "wire/backup_stream.h"
 
 namespace weir::cli {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr Permissions kOwnerOnlyPermissions = 0700;
 
 // No valid file name starts with a dot.
 constexpr std::string_view kPartialFileName = ".partial";
@@ -62,7 +63,7 @@ bool has_intact_manifest(const Path& path) {
 void create_private_directory(const Path& path) {
   if (!fs::exists(path)) {
     create_directories_durably(path);
-    fs::permissions(path, fs::perms::owner_all);
+    set_permissions(path, kOwnerOnlyPermissions);
   }
 }
 
@@ -166,7 +167,7 @@ BackupDirectory BackupDirectory::open_for_writing(const Path& path) {
                 quote_text(path.string()));
   }
   create_private_directory(path);
-  File lock = File::open(path / "backup.lock", O_RDWR | O_CREAT);
+  File lock = File::open(path / "backup.lock", OpenMode::read_write_or_create);
   if (!lock.try_lock()) {
     throw Error(ErrorCode::conflict, "another backup is writing to {}", quote_text(path.string()));
   }
@@ -180,15 +181,13 @@ BackupDirectory BackupDirectory::open_for_writing(const Path& path) {
 // Unlike backup.lock, the directory can be locked on a read-only copy, and beside a running backup.
 BackupDirectory BackupDirectory::open_for_reading(const Path& path) {
   BackupDirectory directory(path);
-  directory.lock_ = File::open(directory.snapshots_directory_, O_RDONLY | O_DIRECTORY);
-  if (::flock(directory.lock_->get_descriptor(), LOCK_SH) != 0) {
-    throw_system_error("lock", quote_text(directory.snapshots_directory_.string()));
-  }
+  directory.lock_ = File::open(directory.snapshots_directory_, OpenMode::directory_lock);
+  directory.lock_->lock(LockMode::shared);
   return directory;
 }
 
 std::optional<File> BackupDirectory::try_exclude_readers() const {
-  File lock = File::open(snapshots_directory_, O_RDONLY | O_DIRECTORY);
+  File lock = File::open(snapshots_directory_, OpenMode::directory_lock);
   return lock.try_lock() ? std::optional(std::move(lock)) : std::nullopt;
 }
 
@@ -196,7 +195,7 @@ std::vector<uint64_t> BackupDirectory::list_snapshots() const {
   std::vector<uint64_t> snapshots;
   for (const fs::directory_entry& file : fs::directory_iterator(snapshots_directory_)) {
     const std::optional<uint64_t> number = parse_unsigned(file.path().stem().string());
-    if (number && file.path() == get_manifest_path(*number)) {
+    if (number && Path(file.path()) == get_manifest_path(*number)) {
       snapshots.push_back(*number);
     }
   }
@@ -273,12 +272,12 @@ uint64_t BackupDirectory::get_file_size(const std::string& name) const {
 uint64_t BackupDirectory::add_file(const std::string& name,
                                    absl::FunctionRef<void(Sink&)> write_content) const {
   const Path path = files_directory_ / name;
-  File file = File::open(files_directory_ / kPartialFileName, O_WRONLY | O_CREAT | O_TRUNC);
+  File file = File::open(files_directory_ / kPartialFileName, OpenMode::overwrite);
   write_content(file);
   file.sync();
   if (path.extension() != ".segment" || !fs::exists(path) ||
       try_merge_segment_files(file.get_path(), path)) {
-    rename_file(file.get_path(), path);
+    publish_file(file.get_path(), path);
   }
   return file.get_size();
 }
@@ -356,12 +355,12 @@ std::vector<uint64_t> BackupDirectory::prune_snapshots(size_t kept_count) const 
     ++age;
   }
   for (const uint64_t snapshot : removed_snapshots) {
-    fs::remove(get_manifest_path(snapshot));
+    remove_file(get_manifest_path(snapshot));
   }
   sync_directory(snapshots_directory_);
   for (const fs::directory_entry& file : fs::directory_iterator(files_directory_)) {
     if (!needed_names.contains(file.path().filename())) {
-      fs::remove(file.path());
+      remove_file(file.path());
     }
   }
   return foreign_snapshots;

@@ -10,7 +10,7 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
-#include "util/file.h"
+#include "platform/file.h"
 
 namespace weir::cli {
 

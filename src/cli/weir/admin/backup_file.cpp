@@ -1,7 +1,5 @@
 #include "cli/weir/admin/backup_file.h"
 
-#include <fcntl.h>
-
 #include <algorithm>
 #include <ranges>
 
@@ -16,7 +14,7 @@ using storage::EntryTable;
 using storage::SegmentPart;
 
 std::optional<std::string> find_segment_problem(const Path& path) {
-  const File file = File::open(path, O_RDONLY);
+  const File file = File::open(path, OpenMode::read);
   const EntryTable table = EntryTable::read(file, SegmentPart::whole);
   if (table.get_info().id.to_hex() != path.stem()) {
     return fmt::format("it holds segment {}", table.get_info().id);
@@ -48,7 +46,7 @@ std::optional<std::string> find_file_problem(const Path& path) {
 
 bool has_readable_table(const Path& path) {
   try {
-    const EntryTable table = EntryTable::read(File::open(path, O_RDONLY), SegmentPart::whole);
+    const EntryTable table = EntryTable::read(File::open(path, OpenMode::read), SegmentPart::whole);
     return path.filename() == table.get_info().id.to_hex() + ".segment";
   } catch (const Error&) {
     return false;
@@ -56,7 +54,7 @@ bool has_readable_table(const Path& path) {
 }
 
 void add_unreadable_ids(const Path& path, absl::flat_hash_set<git::ObjectId>& ids) {
-  const File file = File::open(path, O_RDONLY);
+  const File file = File::open(path, OpenMode::read);
   const EntryTable table = EntryTable::read(file, SegmentPart::whole);
   for (const storage::EntryIndex index :
        list_unreadable_entries(table, find_damaged_entries(file, table, SegmentPart::whole))) {
@@ -65,14 +63,14 @@ void add_unreadable_ids(const Path& path, absl::flat_hash_set<git::ObjectId>& id
 }
 
 bool has_any_entry(const Path& path, const absl::flat_hash_set<git::ObjectId>& ids) {
-  const EntryTable table = EntryTable::read(File::open(path, O_RDONLY), SegmentPart::whole);
+  const EntryTable table = EntryTable::read(File::open(path, OpenMode::read), SegmentPart::whole);
   return std::ranges::any_of(
       std::views::iota(storage::EntryIndex{0}, table.get_info().history.end),
       [&](storage::EntryIndex index) { return ids.contains(table.get_id(index)); });
 }
 
 bool try_merge_segment_files(const Path& new_path, const Path& old_path) {
-  const File file = File::open(new_path, O_RDWR);
+  const File file = File::open(new_path, OpenMode::read_write);
   std::optional<EntryTable> table;
   try {
     table = EntryTable::read(file, SegmentPart::whole);
@@ -83,7 +81,7 @@ bool try_merge_segment_files(const Path& new_path, const Path& old_path) {
     return false;
   }
   for (const storage::EntryIndex index : find_damaged_entries(file, *table, SegmentPart::whole)) {
-    const File old_file = File::open(old_path, O_RDONLY);
+    const File old_file = File::open(old_path, OpenMode::read);
     if (table->get_offset(index + 1) <= old_file.get_size()) {
       Bytes bytes(table->get_stored_size(index), '\0');
       old_file.read_at(table->get_offset(index), bytes);

@@ -5,7 +5,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "git/object_id.h"
-#include "util/file.h"
+#include "platform/file.h"
 
 namespace weir::cli {
 

@@ -6,6 +6,7 @@
 #include "cli/weir/reports.h"
 #include "client/transport/retry_policy.h"
 #include "net/write_outcome.h"
+#include "platform/random.h"
 #include "util/retry.h"
 #include "util/text.h"
 

@@ -1,8 +1,7 @@
 #include "client/commands/cat.h"
 
-#include <unistd.h>
-
 #include "cli/weir/commands.h"
+#include "platform/process.h"
 
 namespace weir::cli {
 namespace {
@@ -16,9 +15,9 @@ void run_cat(const std::string& name) {
   client::Progress no_progress;  // Bars would mix with the content on a terminal.
   client::LocalRepository repository = client::LocalRepository::discover();
   client::ObjectFetcher fetcher(repository, no_progress);
-  File standard_output(FileDescriptor(::dup(STDOUT_FILENO)), "standard output");
+  File standard_output = open_standard_output();
   BufferedSink output(standard_output);
-  client::write_object(repository, fetcher, name, std::filesystem::current_path(), output);
+  client::write_object(repository, fetcher, name, get_current_directory(), output);
   output.flush();
 }
 

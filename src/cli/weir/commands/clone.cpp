@@ -25,7 +25,7 @@ struct Arguments {
 
 void run_clone(Arguments& arguments, Console& console) {
   client::CloneOptions& options = arguments.clone;
-  const Path name = client::get_base_name(options.url.substr(options.url.rfind(':') + 1));
+  const Path name = get_base_name(options.url.substr(options.url.rfind(':') + 1));
   options.destination =
       arguments.directory.value_or(name.extension() == ".git" ? name.stem() : name);
   options.selection = arguments.selection.read_selection().value_or(client::Selection());

@@ -42,8 +42,7 @@ void run_hydrate(Arguments& arguments, Console& console) {
     if (is_revision(repository, fetcher, target)) {
       options.revisions.push_back(target);
     } else {
-      options.paths.push_back(
-          repository.get_relative_path(std::filesystem::current_path() / target));
+      options.paths.push_back(repository.get_relative_path(get_current_directory() / target));
     }
   }
   const client::HydrateResult result = client::hydrate(repository, fetcher, options);

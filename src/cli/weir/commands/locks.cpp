@@ -31,7 +31,7 @@ struct Arguments {
 };
 
 std::string resolve_path(const client::LocalRepository& repository, const std::string& path) {
-  return repository.get_relative_path(std::filesystem::current_path() / path);
+  return repository.get_relative_path(get_current_directory() / path);
 }
 
 std::vector<std::string> collect_paths(const client::LocalRepository& repository,

@@ -6,7 +6,8 @@
 #include "client/virtual/mount_client.h"
 #include "client/virtual/output_directories.h"
 #include "client/virtual/output_migration.h"
-#include "util/environment.h"
+#include "platform/environment.h"
+#include "platform/file_system.h"
 #include "util/text.h"
 
 namespace weir::cli {
@@ -26,7 +27,7 @@ Examples:
 constexpr std::string_view kFileMonitorVersion = "2";
 
 // A shell inside a mount that has been replaced still knows the path.
-Path get_current_directory() {
+Path find_shell_directory() {
   std::error_code unreachable;
   const Path path = std::filesystem::current_path(unreachable);
   return unreachable ? Path(find_environment_variable("PWD").value_or("/")) : path;
@@ -34,7 +35,7 @@ Path get_current_directory() {
 
 Path make_absolute(const Path& path) {
   const Path normal =
-      (path.is_absolute() ? path : get_current_directory() / path).lexically_normal();
+      (path.is_absolute() ? path : find_shell_directory() / path).lexically_normal();
   return normal.has_filename() ? normal : normal.parent_path();
 }
 
@@ -57,21 +58,21 @@ void run_mount(const std::string& directory, Console& console) {
   client::migrate_linked_outputs(repository, console.get_progress());
   client::create_output_directories(repository);
   console.print_result({{"path", workspace.work_tree}, {"mounted", true}},
-                       fmt::format("{} is mounted.", quote_text(workspace.work_tree.native())));
+                       fmt::format("{} is mounted.", quote_text(workspace.work_tree.string())));
 }
 
 void run_unmount(const std::string& directory, bool is_forced, Console& console) {
   const client::VirtualWorkspace workspace = find_workspace(directory);
-  std::filesystem::current_path("/");
+  change_directory("/");
   client::unmount_workspace(workspace, is_forced);
   console.print_result({{"path", workspace.work_tree}, {"mounted", false}},
-                       fmt::format("{} is unmounted.", quote_text(workspace.work_tree.native())));
+                       fmt::format("{} is unmounted.", quote_text(workspace.work_tree.string())));
 }
 
 // Git looks at every file if the hook fails.
 void run_file_monitor(const std::string& version, const std::string& token) {
   const std::optional<Bytes> output =
-      version == kFileMonitorVersion ? client::list_changed_paths(get_current_directory(), token)
+      version == kFileMonitorVersion ? client::list_changed_paths(find_shell_directory(), token)
                                      : std::nullopt;
   if (!output) {
     std::_Exit(EXIT_FAILURE);
@@ -85,9 +86,10 @@ void enter_directory(const Path& directory, bool mounts_workspace) {
   const Path path = make_absolute(directory);
   const bool has_mounted = mounts_workspace && client::recover_workspace(path);
   const bool needs_path = has_mounted || client::is_mount_dead(".");
-  if (::chdir(needs_path ? path.c_str() : directory.c_str()) != 0 && directory != ".") {
+  if (const std::error_code error = change_directory(needs_path ? path : directory);
+      error && directory != ".") {
     throw Error(ErrorCode::invalid_input, "cannot change to directory {}: {}",
-                quote_text(directory.native()), std::generic_category().message(errno));
+                quote_text(directory.string()), error.message());
   }
 }
 

@@ -89,7 +89,7 @@ void change_profiles(Arguments& arguments, bool keeps_current, Console& console)
   const client::WorkspaceLock lock(repository, fetcher);
   for (std::string& directory : arguments.directories) {
     if (client::is_from_current_directory(directory)) {
-      directory = "./" + repository.get_relative_path(std::filesystem::current_path() / directory);
+      directory = "./" + repository.get_relative_path(get_current_directory() / directory);
     }
   }
   // A stored selection may outlive a directory, but one that is typed here is a mistake.

@@ -67,8 +67,7 @@ void print_events(client::Remote& remote, Arguments& arguments, Console& console
       throw_system_error("write", "standard output");
     }
     if (arguments.position_file && std::exchange(saved_position, position) != position) {
-      write_file_atomically(std::filesystem::absolute(*arguments.position_file),
-                            fmt::format("{}\n", position));
+      write_file_atomically(absolute(*arguments.position_file), fmt::format("{}\n", position));
     }
     arguments.remaining_count -= events.size();
     return arguments.remaining_count > 0;

@@ -6,7 +6,7 @@
 #include <ctime>
 
 #include "client/virtual/content/cancellation.h"
-#include "util/process_info.h"
+#include "platform/linux/process_info.h"
 #include "util/text.h"
 
 namespace weir::client {

@@ -16,7 +16,7 @@
 
 #include "client/virtual/content/bundle_cache.h"
 #include "client/virtual/content/read_history.h"
-#include "util/threads.h"
+#include "platform/threads.h"
 
 namespace weir::client {
 

@@ -113,7 +113,7 @@ void ReadHistory::save() {
   try {
     write_file_atomically(own_path_, content);
     create_directories_durably(shared_path_.parent_path());
-    write_file_atomically(shared_path_, content, S_IRUSR | S_IWUSR);
+    write_file_atomically(shared_path_, content, kPrivatePermissions);
   } catch (const std::exception& error) {
     spdlog::warn("cannot save the read history: {}", error.what());
   }

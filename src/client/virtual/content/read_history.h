@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "git/object_id.h"
-#include "util/file.h"
+#include "platform/file.h"
 
 namespace weir::client {
 

@@ -8,8 +8,8 @@
 
 #include "client/virtual/content/cancellation.h"
 #include "git/hasher.h"
+#include "platform/threads.h"
 #include "util/algorithm.h"
-#include "util/threads.h"
 #include "wire/promised_objects.h"
 #include "wire/promised_objects.pb.h"
 

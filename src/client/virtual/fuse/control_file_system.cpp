@@ -4,9 +4,10 @@
 
 #include <cstring>
 
-#include "client/store/git_workarounds.h"
+#include "client/store/linux/git_workarounds.h"
 #include "client/virtual/content/cancellation.h"
 #include "client/virtual/fuse/fuse_support.h"
+#include "platform/file_system.h"
 #include "util/text.h"
 
 namespace weir::client {
@@ -102,7 +103,7 @@ int read_link(const char* /*path*/, char* buffer, size_t size) {
     index = call_cancellably(&IndexGate::materialize_index, &get_file_system().gate,
                              fuse_get_context()->pid);
   });
-  *fmt::format_to_n(buffer, size - 1, "{}", index.native()).out = '\0';
+  *fmt::format_to_n(buffer, size - 1, "{}", index.string()).out = '\0';
   return 0;
 }
 

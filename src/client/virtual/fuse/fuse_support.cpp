@@ -7,9 +7,9 @@
 
 #include "client/location/mount_table.h"
 #include "client/virtual/content/cancellation.h"
+#include "platform/linux/process_info.h"
+#include "platform/stop_signal.h"
 #include "util/error.h"
-#include "util/process_info.h"
-#include "util/stop_signal.h"
 #include "util/text.h"
 
 namespace weir::client {
@@ -64,12 +64,12 @@ void throw_mount_error(const Path& path) {
                 "cannot mount {}: it is inside a FUSE mount, such as another virtual workspace, "
                 "which fusermount3 cannot enter. Choose a directory outside that mount, or clone "
                 "without --virtual.",
-                quote_text(path.native()));
+                quote_text(path.string()));
   }
   throw Error(ErrorCode::invalid_input,
               "cannot mount {} with FUSE. A user needs the program fusermount3 of the package "
               "fuse3, and a container the capability SYS_ADMIN. Or clone without --virtual.",
-              quote_text(path.native()));
+              quote_text(path.string()));
 }
 
 void serve_in_background(fuse_session* session) {

@@ -4,9 +4,9 @@
 
 #include <csignal>
 
-#include "client/store/git_workarounds.h"
+#include "client/store/linux/git_workarounds.h"
 #include "client/virtual/state/state_storage.h"
-#include "util/process_info.h"
+#include "platform/linux/process_info.h"
 #include "util/text.h"
 
 namespace weir::client {
@@ -75,7 +75,7 @@ bool MoveGuard::may_have_outdated_path(pid_t pid, const MoveHistory& history) {
   if (const std::string path = read_explicit_git_directory(pid);
       path.find(git_directory_name_) != std::string::npos) {
     return start_ticks <= history.previous_move_ticks ||
-           !path.starts_with((history.location.parent_path() / git_directory_name_).native());
+           !path.starts_with((history.location.parent_path() / git_directory_name_).string());
   }
   const std::scoped_lock lock(mutex_);
   const auto lookup = lookups_.find(pid);

@@ -5,7 +5,7 @@
 #include <thread>
 #include <vector>
 
-#include "util/file.h"
+#include "platform/file.h"
 
 namespace weir::client {
 

@@ -8,6 +8,7 @@
 #include "client/virtual/fuse/move_guard.h"
 #include "client/virtual/fuse/watcher_notifier.h"
 #include "client/virtual/state/layout.h"
+#include "platform/file_system.h"
 
 namespace weir::client {
 

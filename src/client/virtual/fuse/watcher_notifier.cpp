@@ -10,7 +10,7 @@
 
 #include "client/store/paths.h"
 #include "client/virtual/state/record_file.h"
-#include "util/threads.h"
+#include "platform/threads.h"
 
 namespace weir::client {
 namespace {

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "client/store/paths.h"
-#include "util/threads.h"
+#include "platform/threads.h"
 
 namespace weir::client {
 namespace {

@@ -10,9 +10,11 @@
 #include "client/store/staged_file.h"
 #include "client/virtual/git/index_difference.h"
 #include "client/virtual/git/index_generator.h"
-#include "client/workspace/files/directory.h"
-#include "util/environment.h"
-#include "util/process_info.h"
+#include "platform/directory.h"
+#include "platform/environment.h"
+#include "platform/file_system.h"
+#include "platform/linux/process_info.h"
+#include "platform/linux/system_call.h"
 #include "util/text.h"
 
 namespace weir::client {
@@ -38,21 +40,22 @@ Path get_saved_index_path(const VirtualStatePaths& paths, uint64_t generation) {
 }
 
 bool is_regular(const Path& path) {
-  return is_regular_file(symlink_status(path));
+  return is_regular_file(std::filesystem::symlink_status(path));
 }
 
 StatData read_stat_data(const Path& path) {
   struct stat status{};
-  return ::stat(path.c_str(), &status) == 0 ? StatData::from_status(status) : StatData();
+  return ::stat(path.c_str(), &status) == 0 ? StatData::from_status(to_file_status(status))
+                                            : StatData();
 }
 
 void create_pending_link(const VirtualStatePaths& paths, const Path& link) {
   remove_file(link);
-  create_symlink(paths.pending_index.lexically_relative(paths.git_dir), link);
+  std::filesystem::create_symlink(paths.pending_index.lexically_relative(paths.git_dir), link);
 }
 
 void replace_absent_index(const VirtualStatePaths& paths) {
-  if (!exists(symlink_status(get_index_path(paths)))) {
+  if (!exists(std::filesystem::symlink_status(get_index_path(paths)))) {
     create_pending_link(paths, get_index_path(paths));
     sync_directory(paths.git_dir);
   }
@@ -60,15 +63,17 @@ void replace_absent_index(const VirtualStatePaths& paths) {
 
 // Release 0.2.0 had no such link, and linked a pending index to control/pending/index.
 void create_trigger_link(const VirtualStatePaths& paths) {
-  if (!is_symlink(paths.pending_index)) {
-    create_symlink(paths.control.filename() / get_index_trigger_name(), paths.pending_index);
+  if (!std::filesystem::is_symlink(paths.pending_index)) {
+    std::filesystem::create_symlink(paths.control.filename() / get_index_trigger_name(),
+                                    paths.pending_index);
     sync_directory(paths.root);
   }
   const Path index = get_index_path(paths);
-  if (is_symlink(index) && paths.git_dir / read_symlink(index) != paths.pending_index) {
+  if (std::filesystem::is_symlink(index) &&
+      paths.git_dir / Path(std::filesystem::read_symlink(index)) != paths.pending_index) {
     const Path link = paths.root / "new-index";
     create_pending_link(paths, link);
-    rename_file(link, index);
+    publish_file(link, index);
     sync_directory(paths.git_dir);
   }
 }
@@ -118,7 +123,7 @@ Path IndexGate::write_pending_index(pid_t caller_pid) {
                             [this] { return get_checkout().head_move().empty(); })) {
     throw Error(ErrorCode::conflict, "a sync was interrupted; any weir command completes it");
   }
-  if (!is_symlink(get_index_path(paths_))) {
+  if (!std::filesystem::is_symlink(get_index_path(paths_))) {
     return get_index_path(paths_);
   }
   if (!get_checkout().salvage_directory().empty()) {
@@ -139,7 +144,7 @@ Path IndexGate::write_pending_index(pid_t caller_pid) {
     } else {
       generate_index_file(checkout, path);
       sync_directory(paths_.root);
-      generated_file = File::open(path, O_RDONLY);
+      generated_file = File::open(path, OpenMode::read);
     }
   }
   if (!checkout.has_index_file()) {
@@ -148,7 +153,7 @@ Path IndexGate::write_pending_index(pid_t caller_pid) {
   // Git may commit from now on, so a power loss must undo neither that nor the end of the head
   // move.
   nodes_.sync();
-  rename_file(find_saved_index().value(), get_index_path(paths_));
+  publish_file(find_saved_index().value(), get_index_path(paths_));
   if (generated_file) {
     generated_file_ = StatData::from_status(get_file_status(*generated_file));
   }
@@ -158,7 +163,7 @@ Path IndexGate::write_pending_index(pid_t caller_pid) {
 
 bool IndexGate::is_sync_hook(pid_t pid) {
   return !get_checkout().head_move().empty() &&
-         is_locked_by_ancestor(File::open(paths_.git_dir, O_RDONLY | O_DIRECTORY),
+         is_locked_by_ancestor(open_with_flags(paths_.git_dir, O_RDONLY | O_DIRECTORY),
                                std::to_string(pid));
 }
 
@@ -166,7 +171,7 @@ bool IndexGate::is_sync_hook(pid_t pid) {
 Path IndexGate::write_hook_index() {
   const Path path = paths_.root / kHookIndexName;
   if (!has_hook_index_) {
-    File::open(Path(path).concat(".lock"), O_WRONLY | O_CREAT);
+    File::open(Path(path) += ".lock", OpenMode::write_or_create);
     generate_index_file(get_checkout(), path);
     has_hook_index_ = true;
   }
@@ -208,7 +213,7 @@ void IndexGate::absorb_saved_index() {
 
 bool IndexGate::is_index_described() {
   const std::scoped_lock lock(mutex_);
-  return is_symlink(get_index_path(paths_))
+  return std::filesystem::is_symlink(get_index_path(paths_))
              ? !find_saved_index() && !get_checkout().has_index_file()
              : generated_file_ == read_stat_data(get_index_path(paths_));
 }
@@ -220,7 +225,7 @@ void IndexGate::replace_index(absl::FunctionRef<void(uint64_t generation)> commi
   replace_absent_index(paths_);
   suspend_index(paths_);
   if (is_regular(get_saved_index_path(paths_))) {
-    rename_file(get_saved_index_path(paths_), saved);
+    publish_file(get_saved_index_path(paths_), saved);
     sync_directory(paths_.root);
   }
   commit(generation + 1);
@@ -257,13 +262,13 @@ void IndexGate::finish_head_move() {
 // The exchange cannot lose an index that Git renames into place at the same moment.
 void IndexGate::suspend_index(const VirtualStatePaths& paths) {
   const Path index = get_index_path(paths);
-  if (!is_regular(index) || !is_symlink(paths.pending_index)) {
+  if (!is_regular(index) || !std::filesystem::is_symlink(paths.pending_index)) {
     return;
   }
   const Path saved = get_saved_index_path(paths);
   create_pending_link(paths, saved);
   if (::renameat2(AT_FDCWD, saved.c_str(), AT_FDCWD, index.c_str(), RENAME_EXCHANGE) != 0) {
-    throw_system_error("exchange a link with", quote_text(index.native()));
+    throw_system_error("exchange a link with", quote_text(index.string()));
   }
   sync_directory(paths.git_dir);
 }

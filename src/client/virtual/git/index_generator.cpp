@@ -11,6 +11,7 @@
 #include "client/workspace/index/index_layout.h"
 #include "client/workspace/index/index_record.h"
 #include "git/hasher.h"
+#include "platform/linux/system_call.h"
 
 namespace weir::client {
 namespace {
@@ -51,7 +52,7 @@ DirectoryView::Child copy_file(const NodeTable& nodes, const VirtualNode& node) 
   return {0,
           node.object_id,
           node.get_git_mode(),
-          StatData::from_status(nodes.get_status(node)),
+          StatData::from_status(to_file_status(nodes.get_status(node))),
           node.has_local_file() ? node.id : 0,
           is_local_link ? std::optional(node.link_target) : std::nullopt};
 }
@@ -245,7 +246,7 @@ class IndexGenerator {
     status.st_uid = user_id_;
     status.st_gid = group_id_;
     status.st_size = static_cast<off_t>(sizes->at(shown->blob_index));
-    return {clear_placeholder_size(StatData::from_status(status), entry.id)};
+    return {clear_placeholder_size(StatData::from_status(to_file_status(status)), entry.id)};
   }
 
   // Commands such as `git diff-index` take an entry without stat data for changed.

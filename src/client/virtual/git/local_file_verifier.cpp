@@ -1,6 +1,5 @@
 #include "client/virtual/git/local_file_verifier.h"
 
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
 #include <thread>
@@ -16,7 +15,7 @@ namespace {
 File open_local_file(const GitDirectory& directory, NodeId id) {
   return File::open(
       VirtualStatePaths(directory.git_dir).root / kLocalFileDirectoryName / std::to_string(id),
-      O_RDONLY);
+      OpenMode::read);
 }
 
 }  // namespace

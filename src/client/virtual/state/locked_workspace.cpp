@@ -4,6 +4,9 @@
 #include <spdlog/spdlog.h>
 
 #include "client/store/staged_file.h"
+#include "platform/file_system.h"
+#include "platform/linux/system_call.h"
+#include "platform/random.h"
 #include "util/retry.h"
 #include "util/text.h"
 
@@ -13,7 +16,7 @@ namespace {
 constexpr std::chrono::seconds kLockTimeout{30};
 
 void move_durably(const Path& source, const Path& destination) {
-  rename_file(source, destination);
+  publish_file(source, destination);
   sync_directory(destination.parent_path());
   sync_directory(source.parent_path());
 }
@@ -74,7 +77,7 @@ std::optional<LockedWorkspace> LockedWorkspace::lock(
     absl::FunctionRef<bool(const VirtualStatePaths&)> should_abort) {
   PinnedDirectory git_directory = open_git_directory(workspace);
   const VirtualStatePaths paths(git_directory.get_path());
-  File lock = File::open(paths.root, O_RDONLY | O_DIRECTORY);
+  File lock = open_with_flags(paths.root, O_RDONLY | O_DIRECTORY);
   RetrySchedule schedule(
       {.timeout = kLockTimeout, .first_delay = Milliseconds(1), .max_delay = Milliseconds(50)});
   while (!lock.try_lock()) {
@@ -83,7 +86,7 @@ std::optional<LockedWorkspace> LockedWorkspace::lock(
     }
     if (!schedule.wait_for_next_attempt()) {
       throw Error(ErrorCode::conflict, "the mount process of {} does not end",
-                  quote_text(workspace.work_tree.native()));
+                  quote_text(workspace.work_tree.string()));
     }
   }
   return LockedWorkspace(workspace, std::move(git_directory), std::move(lock));
@@ -105,19 +108,19 @@ void LockedWorkspace::move_git_directory_out() const {
     return;
   }
   // A Git that ran during the unmount may have created directories and files at the old path.
-  if (is_directory(symlink_status(outer)) && !exists(outer / "config") &&
+  if (is_directory(std::filesystem::symlink_status(outer)) && !exists(outer / "config") &&
       !exists(VirtualStatePaths(outer).control)) {
     const Path stray = get_paths().root / fmt::format("stray-{:016x}", generate_nonce());
     move_durably(outer, stray);
     spdlog::warn("moved {}, which is no repository, to {} in the Git directory",
-                 quote_text(outer.native()),
-                 quote_text(stray.lexically_relative(get_paths().git_dir).native()));
+                 quote_text(outer.string()),
+                 quote_text(stray.lexically_relative(get_paths().git_dir).string()));
   }
   if (exists(outer)) {
     throw Error(ErrorCode::conflict,
                 "{} belongs to a copy of {}, and two copies cannot be mounted in one directory; "
                 "run 'weir unmount' on the other, or move this one to another directory",
-                quote_text(outer.native()), quote_text(workspace.work_tree.native()));
+                quote_text(outer.string()), quote_text(workspace.work_tree.string()));
   }
   try {
     move_durably(git_directory_.read_location(), outer);
@@ -146,7 +149,7 @@ void LockedWorkspace::open_mount_point() {
   // A full disk must not prevent the mount, through which the user frees space.
   if (std::error_code error; !equivalent(marker, link, error)) {
     remove_file(link);
-    create_hard_link(marker, link, error);
+    std::filesystem::create_hard_link(marker, link, error);
   }
 }
 

@@ -8,8 +8,8 @@
 
 #include <absl/functional/function_ref.h>
 
-#include "client/location/pinned_directory.h"
 #include "client/virtual/state/layout.h"
+#include "platform/pinned_directory.h"
 
 namespace weir::client {
 

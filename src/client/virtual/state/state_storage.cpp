@@ -7,6 +7,8 @@
 #include <cstdio>
 
 #include "client/store/staged_file.h"
+#include "platform/file_system.h"
+#include "platform/linux/system_call.h"
 
 namespace weir::client {
 namespace {
@@ -59,7 +61,7 @@ class DiskStateFile final : public StateFile {
 class DiskStateStorage final : public StateStorage {
  public:
   explicit DiskStateStorage(const Path& directory)
-      : directory_(File::open(directory, O_RDONLY | O_DIRECTORY)) {}
+      : directory_(open_with_flags(directory, O_RDONLY | O_DIRECTORY)) {}
 
   std::unique_ptr<StateFile> create_file(const std::string& name) override {
     return std::make_unique<DiskStateFile>(
@@ -109,7 +111,7 @@ class DiskStateStorage final : public StateStorage {
 
   std::vector<std::string> list_directory(const std::string& name) const override {
     std::vector<std::string> names;
-    for (const Path& path : client::list_directory(directory_.get_path() / name)) {
+    for (const Path& path : weir::list_directory(directory_.get_path() / name)) {
       names.push_back(path.filename());
     }
     return names;

@@ -11,7 +11,8 @@
 #include <system_error>
 #include <vector>
 
-#include "util/file.h"
+#include "platform/file.h"
+#include "platform/file_system.h"
 
 namespace weir::client {
 

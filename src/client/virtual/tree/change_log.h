@@ -6,6 +6,7 @@
 #include <mutex>
 #include <string>
 
+#include "platform/random.h"
 #include "util/bytes.h"
 
 namespace weir::client {

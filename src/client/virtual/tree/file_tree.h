@@ -4,6 +4,8 @@
 
 #include "client/virtual/tree/change_log.h"
 #include "client/virtual/tree/node_table.h"
+#include "platform/file_system.h"
+#include "platform/random.h"
 #include "util/single_flight.h"
 
 namespace weir::client {

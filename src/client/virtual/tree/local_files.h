@@ -2,6 +2,7 @@
 
 #include "client/virtual/state/state_storage.h"
 #include "client/virtual/tree/node.h"
+#include "platform/file_system.h"
 
 namespace weir::client {
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "client/virtual/tree/salvage.h"
+#include "platform/random.h"
 #include "util/path_text.h"
 #include "util/schema.h"
 
@@ -92,8 +93,8 @@ VirtualNode* NodeTable::find_node(NodeId id) {
 
 VirtualNode* NodeTable::find_path(std::string_view path) {
   VirtualNode* node = &get_node(kRootNodeId);
-  for (const Path& name : Path(path)) {
-    node = node != nullptr && node->directory ? find_child(*node, name.native()) : nullptr;
+  for (const Path& name : Path(path).list_names()) {
+    node = node != nullptr && node->directory ? find_child(*node, name.string()) : nullptr;
   }
   return node;
 }

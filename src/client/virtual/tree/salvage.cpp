@@ -6,6 +6,7 @@
 #include <set>
 
 #include "git/tree.h"
+#include "platform/random.h"
 #include "util/path_text.h"
 
 namespace weir::client {

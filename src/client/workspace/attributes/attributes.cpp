@@ -2,12 +2,12 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
-#include <unistd.h>
 
 #include <algorithm>
 
 #include "client/store/paths.h"
-#include "util/environment.h"
+#include "platform/environment.h"
+#include "platform/permissions.h"
 #include "util/text.h"
 
 namespace weir::client {
@@ -21,8 +21,8 @@ constexpr std::string_view kBuiltInRules = "[attr]binary -diff -merge -text\n";
 // Git also goes on without a file that it cannot read.
 std::string read_rules(const Path& path) {
   std::error_code error;
-  const bool is_readable = is_regular_file(path, error) && ::access(path.c_str(), R_OK) == 0;
-  return is_readable ? std::string(strip_byte_order_mark(read_file(path))) + '\n' : "";
+  const bool has_content = is_regular_file(path, error) && is_readable(path);
+  return has_content ? std::string(strip_byte_order_mark(read_file(path))) + '\n' : "";
 }
 
 std::string read_system_rules() {

@@ -9,6 +9,7 @@
 #include "client/location/worktrees.h"
 #include "client/store/config.h"
 #include "client/store/staged_file.h"
+#include "platform/file_system.h"
 #include "util/algorithm.h"
 #include "util/text.h"
 
@@ -45,7 +46,7 @@ void keep_old_content(const GitDirectory& directory, std::string_view name, Byte
       directory.git_dir / fmt::format("weir-replaced-{}-{:016x}", name, compute_checksum(content));
   write_file_atomically(path, content);
   progress.warn(fmt::format("--clean-ignored has reset {} as in a new clone; {} has the old value",
-                            description, quote_text(path.native())));
+                            description, quote_text(path.string())));
 }
 
 bool reset_keys(const GitDirectory& directory, ConfigScope scope, const Config& own_config,
@@ -95,11 +96,8 @@ bool reset_conversion_settings(const GitDirectory& directory, bool is_virtual, P
 
   // `git init` copies the user's template, and probes the file system.
   const Path sample_path = directory.get_weir_directory() / "sample";
-  std::filesystem::remove_all(sample_path);
-  const absl::Cleanup remove_sample = [&] {
-    std::error_code ignored;
-    std::filesystem::remove_all(sample_path, ignored);
-  };
+  remove_tree(sample_path);
+  const absl::Cleanup remove_sample = [&] { try_remove_tree(sample_path); };
   const Path sample_git_dir =
       GitDirectory::create(sample_path, directory.algorithm, "refs/heads/main").git_dir;
   has_changed |= reset_keys(directory, ConfigScope::repository, own_config, keys,
@@ -107,7 +105,7 @@ bool reset_conversion_settings(const GitDirectory& directory, bool is_virtual, P
   const Bytes expected_attributes =
       read_file_if_exists(sample_git_dir / kAttributesPath).value_or("");
   if (attributes && *attributes != expected_attributes) {
-    keep_old_content(directory, "attributes", *attributes, quote_text(attributes_path.native()),
+    keep_old_content(directory, "attributes", *attributes, quote_text(attributes_path.string()),
                      progress);
     if (expected_attributes.empty()) {
       remove_file(attributes_path);

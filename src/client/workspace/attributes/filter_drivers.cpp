@@ -2,16 +2,17 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/str_split.h>
-#include <sys/socket.h>
-#include <unistd.h>
 
 #include <algorithm>
 
 #include "client/store/git_command.h"
 #include "client/store/paths.h"
 #include "client/workspace/attributes/attributes.h"
-#include "util/child_process.h"
-#include "util/environment.h"
+#include "platform/child_process.h"
+#include "platform/environment.h"
+#include "platform/file_status.h"
+#include "platform/file_system.h"
+#include "platform/process_channel.h"
 #include "util/text.h"
 
 namespace weir::client {
@@ -49,41 +50,10 @@ Index create_index(std::span<const IndexRecord> files,
   return index;
 }
 
-bool is_executable_file(const Path& path) {
-  std::error_code absent;
-  return is_regular_file(path, absent) && ::access(path.c_str(), X_OK) == 0;
-}
-
-bool lacks_interpreter(const Path& program, const Path& work_tree) {
-  if (::access(program.c_str(), R_OK) != 0) {
-    return false;
-  }
-  constexpr size_t kMaxInterpreterLineBytes = 256;
-  const MappedFile file(program);
-  const std::string start(file.get_data().substr(0, kMaxInterpreterLineBytes));
-  if (!start.starts_with("#!")) {
-    return false;
-  }
-  const std::vector<std::string> words = absl::StrSplit(start.substr(2, start.find('\n') - 2),
-                                                        absl::ByAnyChar(" \t"), absl::SkipEmpty());
-  return !words.empty() && !is_executable_file(work_tree / words.front());
-}
-
-// Whether Git, in `work_tree`, runs `command` without a shell, and execve(2) fails for it.
+// Whether Git, in `work_tree`, runs `command` without a shell, and cannot start it.
 bool is_exec_failure_expected(const std::string& command, const Path& work_tree) {
-  if (command.find_first_of("|&;<>()$`\\\"' \t\n*?[#~=%") != std::string::npos) {
-    return false;
-  }
-  std::vector<std::string> directories = {""};
-  if (command.find('/') == std::string::npos) {
-    directories = absl::StrSplit(find_environment_variable("PATH").value_or(""), ':');
-  }
-  for (const std::string& directory : directories) {
-    if (const Path program = work_tree / directory / command; is_executable_file(program)) {
-      return lacks_interpreter(program, work_tree);
-    }
-  }
-  return true;
+  return command.find_first_of("|&;<>()$`\\\"' \t\n*?[#~=%") == std::string::npos &&
+         is_start_failure_expected(command, work_tree);
 }
 
 }  // namespace
@@ -91,27 +61,18 @@ bool is_exec_failure_expected(const std::string& command, const Path& work_tree)
 // One `git hash-object` for many files, so that a long-running filter starts once.
 class FilterDrivers::HashProcess {
  public:
-  explicit HashProcess(const GitDirectory& directory) : algorithm_(directory.algorithm) {
-    int descriptors[2];
-    if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, descriptors) != 0) {
-      throw_system_error("create", "a socket pair");
-    }
-    socket_.emplace(FileDescriptor(descriptors[0]), "git hash-object");
-    const FileDescriptor child_socket(descriptors[1]);
-    process_.emplace(ProcessOptions{
-        .arguments = {"git", "--git-dir", directory.git_dir, "--work-tree", directory.work_tree,
-                      "-c", "core.safecrlf=false", "hash-object", "--stdin-paths"},
-        .added_environment = directory.added_environment,
-        .directory = directory.work_tree,
-        .input_descriptor = child_socket.get(),
-        .output_descriptor = child_socket.get()});
-  }
+  explicit HashProcess(const GitDirectory& directory)
+      : algorithm_(directory.algorithm),
+        process_({.arguments = {"git", "--git-dir", directory.git_dir, "--work-tree",
+                                directory.work_tree, "-c", "core.safecrlf=false", "hash-object",
+                                "--stdin-paths"},
+                  .added_environment = directory.added_environment,
+                  .directory = directory.work_tree}) {}
 
   git::ObjectId hash_file(std::string_view path) {
     const std::string request = quote_path(path) + '\n';
     Bytes reply(2 * git::get_hash_size(algorithm_) + 1, '\0');
-    if (::send(socket_->get_descriptor(), request.data(), request.size(), MSG_NOSIGNAL) < 0 ||
-        read_fully(*socket_, reply) != reply.size()) {
+    if (!process_.try_write(request) || read_fully(process_.get_output(), reply) != reply.size()) {
       throw Error(ErrorCode::invalid_input, "Git cannot run the clean filter of {}",
                   quote_text(path));
     }
@@ -121,8 +82,7 @@ class FilterDrivers::HashProcess {
 
  private:
   const git::HashAlgorithm algorithm_;
-  std::optional<File> socket_;
-  std::optional<ChildProcess> process_;
+  ProcessChannel process_;
 };
 
 FilterDrivers::FilterDrivers(GitDirectory directory, const Config& config)
@@ -197,11 +157,8 @@ void FilterDrivers::stage_files(std::span<const IndexRecord> files,
   GitDirectory staging = directory_;
   staging.work_tree = directory_.git_dir / "weir-filtered-files";
   staging.opened_work_tree.reset();
-  std::filesystem::remove_all(staging.work_tree);
-  const absl::Cleanup remove_staging = [&] {
-    std::error_code error;
-    std::filesystem::remove_all(staging.work_tree, error);
-  };
+  remove_tree(staging.work_tree);
+  const absl::Cleanup remove_staging = [&] { try_remove_tree(staging.work_tree); };
   std::set<std::string_view> prefixes;
   for (const IndexRecord& record : files) {
     std::string_view prefix = get_parent_prefix(record.get_path());
@@ -213,12 +170,12 @@ void FilterDrivers::stage_files(std::span<const IndexRecord> files,
   for (const std::string_view prefix : prefixes) {
     create_directories(staging.work_tree / prefix);
     const Path source = directory_.work_tree / prefix / kAttributeFileName;
-    if (std::error_code absent; is_regular_file(symlink_status(source, absent))) {
+    if (try_get_entry_type(source) == FileType::regular) {
       write_file(staging.work_tree / prefix / kAttributeFileName, read_file(source));
     }
   }
 
-  GitCommand overrides{.added_environment = {"WEIR_WORK_TREE=" + directory_.work_tree.native()}};
+  GitCommand overrides{.added_environment = {"WEIR_WORK_TREE=" + directory_.work_tree.string()}};
   const auto add_setting = [&](std::string_view key, std::string_view value) {
     const std::string variable = fmt::format("WEIR_FILTER_SETTING_{}", overrides.arguments.size());
     overrides.arguments.push_back(fmt::format("--config-env={}={}", key, variable));
@@ -236,7 +193,7 @@ void FilterDrivers::stage_files(std::span<const IndexRecord> files,
   // Git expands a leading "~" or "%(prefix)", and resolves any other path in its working tree.
   if (const std::string path = global_attributes_path_.value_or("");
       !path.empty() && path.find_first_of("~%") != 0) {
-    add_setting("core.attributesFile", (directory_.work_tree / path).native());
+    add_setting("core.attributesFile", (directory_.work_tree / path).string());
   }
   run_checkout(files, attribute_files, staging, overrides);
   consume(staging.work_tree);
@@ -249,25 +206,22 @@ EncodedIndex FilterDrivers::run_checkout(std::span<const IndexRecord> files,
                                          const GitDirectory& destination,
                                          const GitCommand& overrides) const {
   const Path scratch = directory_.git_dir / "weir-filter";
-  std::filesystem::remove_all(scratch);
+  remove_tree(scratch);
   std::filesystem::create_directories(scratch / "objects");
-  const absl::Cleanup remove_scratch = [&] {
-    std::error_code error;
-    std::filesystem::remove_all(scratch, error);
-  };
+  const absl::Cleanup remove_scratch = [&] { try_remove_tree(scratch); };
   write_file(scratch / "index", create_index(files, attribute_files).encode(directory_.algorithm));
 
   const auto create_command = [&](const std::vector<std::string>& arguments, std::string variable) {
     GitCommand command{.arguments = {"-c", "core.sparseCheckout=false", "-c",
                                      "core.fsmonitor=false", "-c", "core.splitIndex=false"},
-                       .added_environment = {"GIT_INDEX_FILE=" + (scratch / "index").native(),
+                       .added_environment = {"GIT_INDEX_FILE=" + (scratch / "index").string(),
                                              std::move(variable)},
                        .shows_errors = true};
     // That hook is not meant for a private index. Otherwise the setting stays, because Git LFS
     // installs its own hooks when it first runs.
     if (hooks_.contains("post-index-change")) {
       command.arguments.insert(command.arguments.end(),
-                               {"-c", "core.hooksPath=" + (scratch / "hooks").native()});
+                               {"-c", "core.hooksPath=" + (scratch / "hooks").string()});
     }
     std::ranges::copy(overrides.added_environment, std::back_inserter(command.added_environment));
     std::ranges::copy(overrides.arguments, std::back_inserter(command.arguments));
@@ -286,7 +240,7 @@ EncodedIndex FilterDrivers::run_checkout(std::span<const IndexRecord> files,
         ErrorCode::invalid_input,
         "a filter driver failed on the files from {} on; to write them as stored, set "
         "weir.skipFilter to the driver's name in the repository at {}",
-        quote_text(files.front().get_path()), quote_text(directory_.work_tree.native()));
+        quote_text(files.front().get_path()), quote_text(directory_.work_tree.string()));
   }
   return EncodedIndex::read(scratch / "index", directory_.algorithm);
 }

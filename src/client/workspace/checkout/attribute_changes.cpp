@@ -37,7 +37,7 @@ std::vector<AttributeChange> list_attribute_changes(const WorkingDirectory& tree
   std::vector<AttributeChange> changes;
   for (const std::string_view prefix : prefixes) {
     for (const IndexRecord& record : find_records_below(plan.index.records, prefix)) {
-      if (record.skips_worktree() || !S_ISREG(record.get_mode())) {
+      if (record.skips_worktree() || !record.is_regular_file()) {
         continue;
       }
       AttributeChange change{record.get_path()};

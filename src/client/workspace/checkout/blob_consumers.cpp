@@ -1,7 +1,6 @@
 #include "client/workspace/checkout/blob_consumers.h"
 
 #include <absl/container/flat_hash_map.h>
-#include <fcntl.h>
 
 #include "client/large_files/unnamed_file.h"
 #include "client/store/paths.h"
@@ -29,8 +28,8 @@ std::optional<File> open_regular_file(const Directory& root, std::string_view pa
   const std::optional<Directory> directory = root.open_below(get_parent_prefix(path));
   const std::string name(get_base_name(path));
   const auto status = directory ? directory->get_status(name.c_str()) : std::nullopt;
-  return status && S_ISREG(status->st_mode) ? directory->open_file(name.c_str(), O_RDONLY)
-                                            : std::nullopt;
+  return status && status->is_regular_file() ? directory->open_file(name.c_str(), OpenMode::read)
+                                             : std::nullopt;
 }
 
 std::optional<ByteView> ChangeConsumer::read_base(size_t index, const git::ObjectId& base_id,
@@ -42,9 +41,9 @@ std::optional<ByteView> ChangeConsumer::read_base(size_t index, const git::Objec
   if (!file) {
     return std::nullopt;
   }
-  const struct stat status = get_file_status(*file);
-  const auto size = static_cast<uint64_t>(status.st_size);
-  if (!S_ISREG(status.st_mode) || size > kMaxRewrittenBytes ||
+  const FileStatus status = get_file_status(*file);
+  const auto size = status.size;
+  if (!status.is_regular_file() || size > kMaxRewrittenBytes ||
       !(trusts_any_file_ || record->matches(status))) {
     return std::nullopt;
   }
@@ -57,7 +56,7 @@ std::optional<File> ChangeConsumer::open_base_file(size_t index) {
 
 bool ChangeConsumer::trusts_base_file(size_t index) {
   const FileChange& change = get_change(index);
-  const std::optional<struct stat> status =
+  const std::optional<FileStatus> status =
       change.old_record ? root_.get_status_below(change.get_path()) : std::nullopt;
   return status && change.old_record->matches(*status);
 }
@@ -103,7 +102,7 @@ WritingConsumer::WritingConsumer(const Path& work_tree, const Directory& root,
 bool WritingConsumer::has_base(size_t index, uint64_t size) {
   const FileChange& change = get_change(index);
   const std::optional<IndexRecord>& record = change.old_record;
-  if (!record || !S_ISREG(record->get_mode()) || record->is_dirty() || size > kMaxRewrittenBytes) {
+  if (!record || !record->is_regular_file() || record->is_dirty() || size > kMaxRewrittenBytes) {
     return false;
   }
   if (!is_inspected_) {

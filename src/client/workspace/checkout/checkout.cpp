@@ -10,7 +10,6 @@
 #include "client/store/paths.h"
 #include "client/workspace/checkout/attribute_changes.h"
 #include "client/workspace/checkout/checkout_blobs.h"
-#include "client/workspace/checkout/deferred_signals.h"
 #include "client/workspace/checkout/dirty_records.h"
 #include "client/workspace/checkout/exact_stamp.h"
 #include "client/workspace/checkout/file_writer.h"
@@ -24,6 +23,8 @@
 #include "client/workspace/files/file_comparison.h"
 #include "client/workspace/history/revision.h"
 #include "client/workspace/sparse/resolution.h"
+#include "platform/deferred_signals.h"
+#include "platform/file_status.h"
 #include "util/algorithm.h"
 #include "util/retry.h"
 #include "util/text.h"
@@ -53,8 +54,8 @@ std::string format_conflicts(std::vector<Conflict> conflicts) {
 
 // Git replaces the index by renaming a new file, so any change shows in this.
 StatData get_file_identity(const Path& path) {
-  struct stat status{};
-  return ::stat(path.c_str(), &status) == 0 ? StatData::from_status(status) : StatData();
+  const std::optional<FileStatus> status = try_get_file_status(path);
+  return status ? StatData::from_status(*status) : StatData();
 }
 
 uint64_t compute_index_checksum(const LocalRepository& repository) {
@@ -374,8 +375,8 @@ class Checkout {
         return tree_.root.get_status_below(path).has_value();
       };
       options.is_directory = [this](std::string_view path) {
-        const std::optional<struct stat> status = tree_.root.get_status_below(path);
-        return status && S_ISDIR(status->st_mode);
+        const std::optional<FileStatus> status = tree_.root.get_status_below(path);
+        return status && status->is_directory();
       };
     }
     // With no index, as after `git clone --no-checkout`, nothing is checked out or staged.

@@ -28,7 +28,7 @@
 
 #include "client/fetch/object_fetcher.h"
 #include "client/workspace/checkout/move_head.h"
-#include "client/workspace/files/directory.h"
+#include "platform/directory.h"
 
 namespace weir::client {
 

@@ -6,7 +6,7 @@
 
 #include "client/store/paths.h"
 #include "client/workspace/checkout/moved_files.h"
-#include "util/threads.h"
+#include "platform/threads.h"
 
 namespace weir::client {
 namespace {

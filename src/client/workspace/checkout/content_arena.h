@@ -3,7 +3,7 @@
 #include <atomic>
 #include <optional>
 
-#include "util/bytes.h"
+#include "platform/reserved_memory.h"
 
 namespace weir::client {
 
@@ -11,15 +11,13 @@ namespace weir::client {
 // It is one mapping, whose pages are committed as they are used. Thread-safe.
 class ContentArena {
  public:
-  explicit ContentArena(uint64_t capacity_bytes);
-  ContentArena(ContentArena&&) = delete;
-  ~ContentArena();
+  explicit ContentArena(uint64_t capacity_bytes) : memory_(capacity_bytes) {}
 
   // Returns a copy that lives as long as the arena, or nullopt if it does not fit.
   std::optional<ByteView> try_copy(ByteView content);
 
  private:
-  MutableByteView memory_;  // Empty if the mapping failed.
+  ReservedMemory memory_;
   std::atomic<uint64_t> used_bytes_ = 0;
 };
 

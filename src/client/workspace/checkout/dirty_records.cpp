@@ -1,9 +1,5 @@
 #include "client/workspace/checkout/dirty_records.h"
 
-#include <fcntl.h>
-#include <sys/xattr.h>
-#include <unistd.h>
-
 #include <mutex>
 #include <ranges>
 
@@ -12,20 +8,10 @@
 #include "client/workspace/files/file_comparison.h"
 #include "client/workspace/files/lockable.h"
 #include "git/hasher.h"
+#include "platform/permissions.h"
 
 namespace weir::client {
 namespace {
-
-// Gives `name`, which has `status`, the mode of a new entry that is created with `permissions`.
-// Returns whether that changed it. Under a default ACL, the umask does not define that mode.
-bool reset_permissions(const Directory& directory, const char* name, const struct stat& status,
-                       mode_t permissions) {
-  const mode_t inherited_bits = S_ISDIR(status.st_mode) ? status.st_mode & S_ISGID : 0;
-  const mode_t mode = apply_umask(permissions) | inherited_bits;
-  return (status.st_mode & ALLPERMS) != mode && status.st_uid == ::geteuid() &&
-         ::fgetxattr(directory.get_descriptor(), "system.posix_acl_default", nullptr, 0) <= 0 &&
-         ::fchmodat(directory.get_descriptor(), name, mode, AT_SYMLINK_NOFOLLOW) == 0;
-}
 
 // The root keeps its mode, which may be what protects the workspace.
 void reset_directory_permissions(const Directory& root, EncodedIndex& index) {
@@ -38,33 +24,35 @@ void reset_directory_permissions(const Directory& root, EncodedIndex& index) {
     }
     const std::string name(get_base_name(prefix));
     const auto status = parent ? parent->get_status(name.c_str()) : std::nullopt;
-    if (status && S_ISDIR(status->st_mode)) {
-      reset_permissions(*parent, name.c_str(), *status, ACCESSPERMS);
+    if (status && status->is_directory()) {
+      parent->reset_permissions(name.c_str(), *status, kExecutablePermissions);
     }
   }
 }
 
 // Another hard link may be outside the workspace, and locks define the mode of a lockable file.
-bool reset_file_permissions(const Directory& directory, const char* name, const struct stat& status,
+bool reset_file_permissions(const Directory& directory, const char* name, const FileStatus& status,
                             const IndexRecord& record, const Attributes& attributes) {
   if (record.get_mode() == git::kModeGitlink) {
-    return S_ISDIR(status.st_mode) && reset_permissions(directory, name, status, ACCESSPERMS);
+    return status.is_directory() &&
+           directory.reset_permissions(name, status, kExecutablePermissions);
   }
-  const mode_t permissions = record.get_mode() == git::kModeExecutable ? ACCESSPERMS : DEFFILEMODE;
-  return S_ISREG(record.get_mode()) && S_ISREG(status.st_mode) && status.st_nlink == 1 &&
-         (status.st_mode & ALLPERMS) != apply_umask(permissions) &&
+  const Permissions permissions =
+      record.get_mode() == git::kModeExecutable ? kExecutablePermissions : kDefaultPermissions;
+  return record.is_regular_file() && status.is_regular_file() && status.link_count == 1 &&
+         status.permissions != apply_umask(permissions) &&
          !attributes.get_conversion(record.get_path()).is_lockable &&
-         reset_permissions(directory, name, status, permissions);
+         directory.reset_permissions(name, status, permissions);
 }
 
 // After a writeback error, the page cache may hold clean pages that the disk lacks.
 bool has_version_on_disk(const FileComparator& comparator, const DiskEntry& entry,
                          const IndexRecord& record) {
   try {
-    if (const auto file = S_ISREG(entry.status.st_mode)
+    if (const auto file = entry.status.is_regular_file()
                               ? entry.directory.try_open_for_reading(entry.name)
                               : std::nullopt) {
-      ::posix_fadvise(file->get_descriptor(), 0, 0, POSIX_FADV_DONTNEED);
+      file->drop_cached_pages();
     }
     return comparator.has_version(entry, record);
   } catch (const Error& error) {
@@ -78,7 +66,7 @@ bool has_version_on_disk(const FileComparator& comparator, const DiskEntry& entr
 // For a file whose stat data matches `record`. The bytes that a filter driver writes are unknown.
 bool may_have_other_conversion(const WorkingDirectory& tree, const Attributes& attributes,
                                const DiskEntry& entry, const IndexRecord& record) {
-  if (!S_ISREG(record.get_mode())) {
+  if (!record.is_regular_file()) {
     return false;
   }
   const Conversion conversion = attributes.get_conversion(entry.path);
@@ -87,20 +75,19 @@ bool may_have_other_conversion(const WorkingDirectory& tree, const Attributes& a
   }
   // Every conversion changes the size.
   const auto header = tree.objects.try_read_header(record.get_id());
-  return conversion.may_change_blob() || !header ||
-         header->size != static_cast<uint64_t>(entry.status.st_size);
+  return conversion.may_change_blob() || !header || header->size != entry.status.size;
 }
 
 bool is_unfiltered(const WorkingDirectory& tree, const Attributes& attributes,
                    const DiskEntry& entry, const IndexRecord& record) {
   // If the blob is not stored, a file above the maximum size of a Git LFS pointer is not read.
   constexpr uint64_t kMaxPointerBytes = kKibibyte;
-  if (!S_ISREG(record.get_mode()) || !S_ISREG(entry.status.st_mode) ||
+  if (!record.is_regular_file() || !entry.status.is_regular_file() ||
       !tree.filters.has_any_smudge_command() ||
       !tree.filters.has_smudge_command(attributes.get_conversion(entry.path).filter_driver)) {
     return false;
   }
-  const auto size = static_cast<uint64_t>(entry.status.st_size);
+  const auto size = entry.status.size;
   const auto header = tree.objects.try_read_header(record.get_id());
   return (header ? header->size == size : size <= kMaxPointerBytes) &&
          has_stored_bytes(entry, record.get_id());
@@ -149,7 +136,7 @@ std::vector<IndexRecord> mark_dirty_records(const GitDirectory& git_directory,
         const std::scoped_lock lock(mutex);
         dirty.push_back(record);
       } else if (record->is_assumed_unchanged() != options.assumes_unchanged ||
-                 (!record->matches(*status) && !S_ISDIR(status->st_mode))) {
+                 (!record->matches(*status) && !status->is_directory())) {
         const std::scoped_lock lock(mutex);
         stale.emplace_back(record, StatData::from_status(*status));
       }

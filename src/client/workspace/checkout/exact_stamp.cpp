@@ -5,6 +5,7 @@
 #include "client/store/checksum_list.h"
 #include "client/store/paths.h"
 #include "client/store/staged_file.h"
+#include "platform/file_system.h"
 #include "util/codec.h"
 #include "util/error.h"
 

@@ -2,7 +2,7 @@
 
 #include "client/store/paths.h"
 #include "client/workspace/index/index_record.h"
-#include "util/file.h"
+#include "platform/file.h"
 
 namespace weir::client {
 
@@ -57,8 +57,8 @@ struct FileChange {
   // Git would show that entry as deleted if a directory stayed at its path.
   bool has_skipped_blob() const { return skipped_mode != 0 && skipped_mode != git::kModeGitlink; }
   // For open(2), which applies the umask.
-  mode_t get_new_permissions() const {
-    const mode_t permissions = new_record->get_mode() == git::kModeExecutable ? 0777 : 0666;
+  Permissions get_new_permissions() const {
+    const Permissions permissions = new_record->get_mode() == git::kModeExecutable ? 0777 : 0666;
     return is_read_only ? permissions & 0555 : permissions;
   }
 };

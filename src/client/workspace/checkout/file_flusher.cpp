@@ -1,7 +1,5 @@
 #include "client/workspace/checkout/file_flusher.h"
 
-#include <fcntl.h>
-
 #include "client/workspace/files/batches.h"
 
 namespace weir::client {
@@ -24,18 +22,6 @@ bool is_written_file(const FileChange& change) {
 
 }  // namespace
 
-uint64_t read_dirty_bytes() {
-  constexpr int kDecimalBase = 10;
-  const Bytes text = read_file_if_exists("/proc/meminfo").value_or("");
-  uint64_t kibibytes = 0;
-  for (const std::string_view label : {"\nDirty:", "\nWriteback:"}) {
-    if (const size_t position = text.find(label); position != Bytes::npos) {
-      kibibytes += std::strtoull(text.c_str() + position + label.size(), nullptr, kDecimalBase);
-    }
-  }
-  return kibibytes * kKibibyte;
-}
-
 FileFlusher::FileFlusher(const Directory& root, std::span<const FileChange> changes,
                          uint64_t initial_dirty_bytes, FlushMode mode)
     : root_(root),
@@ -52,7 +38,7 @@ FileFlusher::FileFlusher(const Directory& root, std::span<const FileChange> chan
 void FileFlusher::add_written_file(const File& file, uint64_t byte_count) {
   written_bytes_ += byte_count + kFileOverheadBytes;
   if (syncs_separately_) {
-    ::sync_file_range(file.get_descriptor(), 0, 0, SYNC_FILE_RANGE_WRITE);
+    file.start_writeback();
   }
 }
 

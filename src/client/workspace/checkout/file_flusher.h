@@ -12,13 +12,11 @@
 
 #include "client/store/flush_marker.h"
 #include "client/workspace/checkout/file_change.h"
-#include "client/workspace/files/directory.h"
-#include "util/threads.h"
+#include "platform/directory.h"
+#include "platform/file_system.h"
+#include "platform/threads.h"
 
 namespace weir::client {
-
-// Returns what the machine has yet to write to its disks, or zero if that is unknown.
-uint64_t read_dirty_bytes();
 
 class FileFlusher {
  public:

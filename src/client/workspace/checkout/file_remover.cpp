@@ -3,7 +3,8 @@
 #include "client/workspace/checkout/temporary_files.h"
 #include "client/workspace/files/batches.h"
 #include "client/workspace/files/file_comparison.h"
-#include "client/workspace/files/write_guard.h"
+#include "platform/file_status.h"
+#include "platform/write_guard.h"
 #include "util/text.h"
 
 namespace weir::client {
@@ -20,13 +21,12 @@ void remove_empty_directories(const Directory& parent, const std::string& name) 
 
 // The current directory stays, as in Git, so that the user's shell is not left in a removed one.
 void remove_emptied_directories(const Directory& root, std::span<const FileChange> changes) {
-  struct stat current{};
-  const bool has_current = ::stat(".", &current) == 0;
+  const std::optional<FileStatus> current = try_get_file_status(".");
   for (const std::string_view prefix : list_ancestors(changes, &FileChange::is_removal)) {
     const std::string name(get_base_name(prefix));
     const std::optional<Directory> parent = root.open_below(get_parent_prefix(prefix));
     const auto status = parent ? parent->get_status(name.c_str()) : std::nullopt;
-    if (status && !(has_current && status->st_ino == current.st_ino)) {
+    if (status && !(current && status->id.inode == current->id.inode)) {
       parent->remove_empty_directory(name.c_str());
     }
   }
@@ -102,14 +102,14 @@ bool FileRemover::try_remove_entry(const Directory& directory, const FileChange&
 bool FileRemover::try_remove_unedited_file(const Directory& directory,
                                            const FileChange& change) const {
   const char* name = change.get_name();
-  const std::optional<struct stat> status = directory.get_status(name);
+  const std::optional<FileStatus> status = directory.get_status(name);
   if (!status) {
     return true;
   }
   const WriteGuard guard(directory, name, *status, context_.tree.lease_support, writers_);
   // The removal of another hard link, for one, changes the stat data and not the content.
   const auto has_old_version = [&] {
-    return change.old_record && !S_ISDIR(status->st_mode) &&
+    return change.old_record && !status->is_directory() &&
            FileComparator(context_.tree, context_.old_attributes)
                .has_version({directory, change.get_path(), name, *status}, *change.old_record);
   };
@@ -127,7 +127,7 @@ bool FileRemover::try_remove_unedited_file(const Directory& directory,
   if (result != RenameResult::renamed) {
     return result == RenameResult::source_missing;
   }
-  const std::optional<struct stat> displaced_status = directory.get_status(displaced_name.c_str());
+  const std::optional<FileStatus> displaced_status = directory.get_status(displaced_name.c_str());
   if (!displaced_status || !is_same_file_version(*status, *displaced_status) ||
       guard.has_writer()) {
     restore_displaced_entry(directory, name, progress_);

@@ -10,7 +10,7 @@
 #include "client/transport/progress.h"
 #include "client/workspace/checkout/checkout_context.h"
 #include "client/workspace/checkout/file_change.h"
-#include "client/workspace/files/writer_snapshot.h"
+#include "platform/writer_snapshot.h"
 
 namespace weir::client {
 

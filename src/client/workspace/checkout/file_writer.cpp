@@ -1,8 +1,6 @@
 #include "client/workspace/checkout/file_writer.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <fcntl.h>
-#include <unistd.h>
 
 #include "client/large_files/unnamed_file.h"
 #include "client/store/staged_file.h"
@@ -13,6 +11,8 @@
 #include "client/workspace/files/lockable.h"
 #include "git/delta.h"
 #include "git/object_walk.h"
+#include "platform/file_system.h"
+#include "platform/permissions.h"
 #include "util/text.h"
 
 namespace weir::client {
@@ -60,7 +60,7 @@ std::optional<File> try_open_in_place(const Directory& directory, const FileChan
   const bool may_rewrite = change.disk_state == DiskState::rewritable && change.new_size &&
                            *change.new_size <= kMaxRewrittenBytes;
   std::optional<File> file =
-      may_rewrite ? directory.try_open_exclusively(change.get_name()) : std::nullopt;
+      may_rewrite ? directory.open_if_unused(change.get_name()) : std::nullopt;
   if (file && !change.disk_stat.matches(get_file_status(*file))) {
     file.reset();
   }
@@ -224,12 +224,15 @@ void FileWriter::rewrite_file(const File& file, FileChange& change, ByteView old
   const ByteView content = converted ? ByteView(*converted) : blob;
   const auto [begin, end] = find_changed_range(old_content, content);
   // Recovery recognises an empty file as unfinished without the blob, which may expire.
-  absl::Cleanup truncate_on_failure = [&] { std::ignore = ::ftruncate(file.get_descriptor(), 0); };
-  file.write_at(begin, content.substr(begin, end - begin));
-  if (change.disk_stat.size > content.size()) {
-    file.truncate(content.size());
+  try {
+    file.write_at(begin, content.substr(begin, end - begin));
+    if (change.disk_stat.size > content.size()) {
+      file.truncate(content.size());
+    }
+  } catch (const Error&) {
+    file.truncate(0);
+    throw;
   }
-  std::move(truncate_on_failure).Cancel();
   change.is_rewritten = true;
   change.new_record->set_stat(StatData::from_status(get_file_status(file)));
   flusher_.add_written_file(file, end - begin);
@@ -256,7 +259,7 @@ bool FileWriter::try_create_entry(const Directory& directory, FileChange& change
     if (!directory.try_create_link(name, context_.tree.objects.read(id, git::ObjectType::blob))) {
       return false;
     }
-    if (const auto status = directory.get_status(name); status && S_ISLNK(status->st_mode)) {
+    if (const auto status = directory.get_status(name); status && status->is_link()) {
       change.new_record->set_stat(StatData::from_status(*status));
     }
     return true;
@@ -272,15 +275,15 @@ bool FileWriter::try_create_entry(const Directory& directory, FileChange& change
 bool FileWriter::try_link_new_file(const Directory& directory, const FileChange& change) {
   const File& file = *change.new_file;
   if (change.is_read_only) {
-    ::fchmod(file.get_descriptor(), get_file_status(file).st_mode & change.get_new_permissions());
+    try_set_permissions(file, get_file_status(file).permissions & change.get_new_permissions());
   }
   // It was written during the download, so a build that ran meanwhile may have newer outputs.
-  ::futimens(file.get_descriptor(), nullptr);
-  const struct stat status = get_file_status(file);
-  if (!try_link_unnamed_file(file, directory.get_descriptor(), change.get_name())) {
+  try_touch_file(file);
+  const FileStatus status = get_file_status(file);
+  if (!directory.try_link_file(file, change.get_name())) {
     return false;
   }
-  finish_file(file, change, status, status.st_size);
+  finish_file(file, change, status, status.size);
   return true;
 }
 
@@ -316,17 +319,15 @@ bool FileWriter::try_publish_file(const Directory& directory, const FileChange& 
   if (!file) {
     return false;
   }
-  absl::Cleanup remove_on_failure = [&] {
-    ::unlinkat(directory.get_descriptor(), name.c_str(), 0);
-  };
+  absl::Cleanup remove_on_failure = [&] { directory.try_remove_file(name.c_str()); };
   write_content(*file);
-  const struct stat status = get_file_status(*file);
+  const FileStatus status = get_file_status(*file);
   if (is_staged &&
       directory.rename_entry(name.c_str(), change.get_name()) != RenameResult::renamed) {
     return false;
   }
   std::move(remove_on_failure).Cancel();
-  finish_file(*file, change, status, status.st_size);
+  finish_file(*file, change, status, status.size);
   return true;
 }
 
@@ -352,7 +353,7 @@ void FileWriter::write_filtered_files() {
   std::ranges::copy_if(plan_.index.records, std::back_inserter(attribute_files),
                        [&](const IndexRecord& record) {
                          return get_base_name(record.get_path()) == kAttributeFileName &&
-                                S_ISREG(record.get_mode()) && !record.skips_worktree();
+                                record.is_regular_file() && !record.skips_worktree();
                        });
   if (context_.protects_saves()) {
     context_.tree.filters.stage_files(
@@ -362,18 +363,18 @@ void FileWriter::write_filtered_files() {
   const EncodedIndex written = context_.tree.filters.write_files(files, attribute_files);
   for (const FileChange* change : filtered_changes_) {
     const std::string_view path = change->get_path();
-    const std::optional<File> file = root_.open_file(path.data(), O_RDONLY);
+    const std::optional<File> file = root_.open_file(path.data(), OpenMode::read);
     if (!file) {
       continue;
     }
     // Git recorded the stat data when it wrote the file, so a difference is a later save.
-    const struct stat status = get_file_status(*file);
+    const FileStatus status = get_file_status(*file);
     const IndexRecord* record = written.find(path);
     if (record != nullptr && record->get_stat().matches(status)) {
       set_read_only(root_, path, change->is_read_only);
-      struct stat expected_status = status;
-      expected_status.st_mode = get_file_status(*file).st_mode;
-      finish_file(*file, *change, expected_status, status.st_size);
+      FileStatus expected_status = status;
+      expected_status.permissions = get_file_status(*file).permissions;
+      finish_file(*file, *change, expected_status, status.size);
     }
   }
 }
@@ -434,9 +435,9 @@ void FileWriter::write_unchanged_files_as_stored() {
 }
 
 void FileWriter::finish_file(const File& file, const FileChange& change,
-                             const struct stat& written_status, uint64_t written_bytes) {
+                             const FileStatus& written_status, uint64_t written_bytes) {
   // The index needs the final ctime. Without stat data, Git compares the file's content.
-  if (const struct stat status = get_file_status(file);
+  if (const FileStatus status = get_file_status(file);
       is_same_file_version(status, written_status)) {
     change.new_record->set_stat(StatData::from_status(status));
   }

@@ -71,7 +71,7 @@ class FileWriter {
   bool is_in_old_commit(const FileChange& change) const;
   void write_unchanged_files_as_stored();
   // `written_status` is from before other programs could write to `file`.
-  void finish_file(const File& file, const FileChange& change, const struct stat& written_status,
+  void finish_file(const File& file, const FileChange& change, const FileStatus& written_status,
                    uint64_t written_bytes);
 
   const CheckoutContext& context_;

@@ -1,14 +1,13 @@
 #include "client/workspace/checkout/inspection.h"
 
-#include <fcntl.h>
 #include <tbb/concurrent_vector.h>
-#include <unistd.h>
 
 #include "client/workspace/checkout/partial_write.h"
 #include "client/workspace/files/batches.h"
 #include "client/workspace/files/file_comparison.h"
 #include "client/workspace/files/lockable.h"
-#include "client/workspace/files/write_guard.h"
+#include "platform/permissions.h"
+#include "platform/write_guard.h"
 
 namespace weir::client {
 namespace {
@@ -25,8 +24,8 @@ void write_file_content(const WorkingDirectory& tree, const Attributes& attribut
 // In an undo, the interrupted write was that of the old record.
 bool is_interrupted_write(const CheckoutContext& context, const FileChange& change,
                           const DiskEntry& entry) {
-  const std::optional<File> file = S_ISREG(entry.status.st_mode)
-                                       ? entry.directory.open_file(entry.name, O_RDONLY)
+  const std::optional<File> file = entry.status.is_regular_file()
+                                       ? entry.directory.open_file(entry.name, OpenMode::read)
                                        : std::nullopt;
   if (!file) {
     return false;
@@ -62,9 +61,9 @@ bool is_interrupted_write(const CheckoutContext& context, const FileChange& chan
 }
 
 // Returns the device of the working tree if its files may be overwritten in place.
-std::optional<dev_t> find_rewritable_device(const WorkingDirectory& tree) {
-  const std::optional<struct stat> status = tree.root.get_status(".");
-  return status && tree.lease_support == LeaseSupport::full ? std::optional(status->st_dev)
+std::optional<uint64_t> find_rewritable_device(const WorkingDirectory& tree) {
+  const std::optional<FileStatus> status = tree.root.get_status(".");
+  return status && tree.lease_support == LeaseSupport::full ? std::optional(status->id.device)
                                                             : std::nullopt;
 }
 
@@ -87,11 +86,11 @@ class Inspector {
     }
     for (FileChange* change : batch.items) {
       const char* name = batch.get_name(*change);
-      if (const std::optional<struct stat> status = directory->get_status(name)) {
+      if (const std::optional<FileStatus> status = directory->get_status(name)) {
         const DiskEntry entry{*directory, change->get_path(), name, *status};
         change->disk_stat = StatData::from_status(*status);
         change->disk_state =
-            S_ISDIR(status->st_mode) ? inspect_directory(*change) : inspect_file(*change, entry);
+            status->is_directory() ? inspect_directory(*change) : inspect_file(*change, entry);
       }
     }
   }
@@ -144,12 +143,12 @@ class Inspector {
 
   // The result must be what a new file would be, and recovery recognises a torn file by the old
   // content, so the store or the remote must have that.
-  bool is_rewritable(const FileChange& change, const struct stat& status) const {
-    return change.new_record && S_ISREG(change.new_record->get_mode()) && !change.is_filtered &&
-           !change.is_read_only && status.st_dev == rewritable_device_ && status.st_nlink == 1 &&
-           status.st_uid == user_id_ &&
-           status.st_mode == (S_IFREG | apply_umask(change.get_new_permissions())) &&
-           static_cast<uint64_t>(status.st_size) <= kMaxRewrittenBytes &&
+  bool is_rewritable(const FileChange& change, const FileStatus& status) const {
+    return change.new_record && change.new_record->is_regular_file() && !change.is_filtered &&
+           !change.is_read_only && status.id.device == rewritable_device_ &&
+           status.link_count == 1 && is_owned_by_user(status) && status.is_regular_file() &&
+           status.permissions == apply_umask(change.get_new_permissions()) &&
+           status.size <= kMaxRewrittenBytes &&
            (context_.may_recover_online ||
             context_.tree.objects.contains(change.old_record->get_id()));
   }
@@ -180,8 +179,8 @@ class Inspector {
       const std::optional<Directory> directory = context_.tree.root.open_below(prefix);
       for (const std::string& name :
            directory ? directory->list_names() : std::vector<std::string>()) {
-        const std::optional<struct stat> status = directory->get_status(name.c_str());
-        if (status && S_ISDIR(status->st_mode) && name != ".git") {
+        const std::optional<FileStatus> status = directory->get_status(name.c_str());
+        if (status && status->is_directory() && name != ".git") {
           pending.push_back(prefix + name + '/');
         } else if (status && !is_removed(prefix + name)) {
           conflicts_.push_back({prefix + name, ConflictKind::untracked});
@@ -210,8 +209,7 @@ class Inspector {
   const std::span<const FileChange> changes_;
   const FileComparator old_files_;
   const FileComparator new_files_;
-  const std::optional<dev_t> rewritable_device_;
-  const uid_t user_id_ = ::geteuid();
+  const std::optional<uint64_t> rewritable_device_;
   WriterSnapshot writers_;
   tbb::concurrent_vector<Conflict> conflicts_;
 };
@@ -229,15 +227,14 @@ std::vector<Conflict> inspect_working_tree(const CheckoutContext& context,
 
 bool is_possible_partial_write(const WorkingDirectory& tree, const FileChange& change) {
   if (change.disk_state != DiskState::foreign || !change.old_record ||
-      !S_ISREG(change.old_record->get_mode()) ||
-      tree.objects.contains(change.old_record->get_id())) {
+      !change.old_record->is_regular_file() || tree.objects.contains(change.old_record->get_id())) {
     return false;
   }
-  const std::optional<struct stat> status = tree.root.get_status_below(change.get_path());
-  if (!status || !S_ISREG(status->st_mode)) {
+  const std::optional<FileStatus> status = tree.root.get_status_below(change.get_path());
+  if (!status || !status->is_regular_file()) {
     return false;
   }
-  const auto size = static_cast<uint64_t>(status->st_size);
+  const auto size = status->size;
   const auto overwritten =
       change.new_record ? tree.objects.try_read_header(change.new_record->get_id()) : std::nullopt;
   return size % kSectorBytes == 0 || (overwritten && overwritten->size == size);

@@ -2,6 +2,7 @@
 
 #include "client/store/lock_file.h"
 #include "client/store/staged_file.h"
+#include "platform/file_system.h"
 #include "util/codec.h"
 
 namespace weir::client {

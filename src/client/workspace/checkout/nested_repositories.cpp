@@ -6,40 +6,25 @@
 
 #include "client/store/paths.h"
 #include "client/store/staged_file.h"
-#include "client/workspace/files/directory.h"
+#include "platform/directory.h"
+#include "platform/file_system.h"
+#include "platform/permissions.h"
+#include "platform/random.h"
 #include "util/text.h"
 
 namespace weir::client {
 namespace {
 
-namespace fs = std::filesystem;
-
 constexpr char kReplacedDirectoryName[] = "weir-replaced-submodules";
+constexpr size_t kMaxShortPathBytes = 2048;
 constexpr size_t kReplacedNameRandomBytes = 6;
 
-// Skips special files, such as the socket of Git's fsmonitor--daemon.
-void copy_recursively(const Path& source, const Path& destination) {
-  const fs::file_status status = fs::symlink_status(source);
-  if (is_directory(status)) {
-    grant_owner_access(source);
-    fs::create_directory(destination, source);
-    for (const fs::directory_entry& entry : fs::directory_iterator(source)) {
-      copy_recursively(entry.path(), destination / entry.path().filename());
-    }
-  } else if (is_symlink(status)) {
-    fs::copy_symlink(source, destination);
-  } else if (is_regular_file(status)) {
-    fs::copy_file(source, destination);
-  }
-}
-
-// Returns a path of the entry `name` of `parent` that is well below PATH_MAX at any depth.
+// Returns a path of the entry `name` of `parent` that is well below the system's limit at any
+// depth.
 Path get_short_path(const GitDirectory& workspace, const Directory& parent,
                     const std::string& name) {
   const Path path = workspace.work_tree / parent.get_prefix() / name;
-  return path.native().size() < PATH_MAX / 2
-             ? path
-             : Path(fmt::format("/proc/self/fd/{}/{}", parent.get_descriptor(), name));
+  return path.string().size() < kMaxShortPathBytes ? path : parent.get_short_path() / name;
 }
 
 bool is_bare_repository(const Directory& directory) {
@@ -49,8 +34,8 @@ bool is_bare_repository(const Directory& directory) {
 
 void set_repositories_aside_below(const GitDirectory& workspace, const Directory& parent,
                                   const std::string& name, Progress& progress) {
-  const std::optional<struct stat> status = parent.get_status(name.c_str());
-  if (!status || !S_ISDIR(status->st_mode)) {
+  const std::optional<FileStatus> status = parent.get_status(name.c_str());
+  if (!status || !status->is_directory()) {
     return;
   }
   const Path short_path = get_short_path(workspace, parent, name);
@@ -64,8 +49,8 @@ void set_repositories_aside_below(const GitDirectory& workspace, const Directory
         workspace.work_tree /
         strip_trailing_slash((name == ".git" ? parent : *directory).get_prefix());
     progress.warn(fmt::format("the checkout removes {}, whose repository is now at {}",
-                              quote_text(removed_path.native()),
-                              quote_text(set_repository_aside(workspace, short_path).native())));
+                              quote_text(removed_path.string()),
+                              quote_text(set_repository_aside(workspace, short_path).string())));
     return;
   }
   for (const std::string& child : directory->list_names()) {
@@ -79,11 +64,9 @@ Path set_repository_aside(const GitDirectory& workspace, const Path& git_dir) {
   Path destination = workspace.git_dir / kReplacedDirectoryName /
                      encode_hex(generate_random_bytes(kReplacedNameRandomBytes));
   create_directories_durably(destination.parent_path());
-  std::error_code error;
-  fs::rename(git_dir, destination, error);
-  if (error) {  // It is in a mount.
-    absl::Cleanup remove_partial_copy = [&] { fs::remove_all(destination, error); };
-    copy_recursively(git_dir, destination);
+  if (!try_move_entry(git_dir, destination)) {  // It is in a mount.
+    absl::Cleanup remove_partial_copy = [&] { try_remove_tree(destination); };
+    copy_tree(git_dir, destination);
     Directory::open_root(destination.parent_path()).sync_file_system();
     std::move(remove_partial_copy).Cancel();
     Directory::open_root(git_dir.parent_path()).remove_recursively(git_dir.filename().c_str());
@@ -98,15 +81,6 @@ void set_nested_repositories_aside(const GitDirectory& workspace, std::string_vi
   if (const auto parent =
           Directory::open_root(workspace.work_tree).open_below(get_parent_prefix(path))) {
     set_repositories_aside_below(workspace, *parent, std::string(get_base_name(path)), progress);
-  }
-}
-
-void grant_owner_access(const Path& path) {
-  std::error_code ignored;
-  const fs::file_status status = fs::symlink_status(path, ignored);
-  if (is_directory(status) &&
-      (status.permissions() & fs::perms::owner_all) != fs::perms::owner_all) {
-    fs::permissions(path, fs::perms::owner_all, fs::perm_options::add, ignored);
   }
 }
 

@@ -16,7 +16,4 @@ Path set_repository_aside(const GitDirectory& workspace, const Path& git_dir);
 void set_nested_repositories_aside(const GitDirectory& workspace, std::string_view path,
                                    Progress& progress);
 
-// Lets the owner read, change and enter `path`, if it is a directory. It ignores errors.
-void grant_owner_access(const Path& path);
-
 }  // namespace weir::client

@@ -2,7 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
-#include "util/file.h"
+#include "platform/file.h"
 
 namespace weir::client {
 

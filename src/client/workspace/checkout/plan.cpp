@@ -12,8 +12,8 @@
 #include "client/store/paths.h"
 #include "client/workspace/checkout/file_plan.h"
 #include "git/repetition_guard.h"
-#include "util/huge_pages.h"
-#include "util/threads.h"
+#include "platform/huge_pages.h"
+#include "platform/threads.h"
 
 namespace weir::client {
 namespace {

@@ -7,6 +7,7 @@
 #include "client/store/loose_refs.h"
 #include "client/store/paths.h"
 #include "client/store/staged_file.h"
+#include "platform/file_system.h"
 #include "util/text.h"
 
 namespace weir::client {
@@ -110,10 +111,10 @@ void discard_operations_in_progress(const GitDirectory& directory) {
   for (const Path& path : list_directory(directory.git_dir)) {
     const std::string name = path.filename();
     if (std::ranges::count(kStateFiles, name) > 0 || name.starts_with("BISECT_")) {
-      std::filesystem::remove_all(path);
+      remove_tree(path);
     }
   }
-  std::filesystem::remove_all(directory.git_dir / "refs" / "bisect");
+  remove_tree(directory.git_dir / "refs" / "bisect");
 }
 
 void check_case_not_ignored(const GitDirectory& directory, const Config& config) {
@@ -121,7 +122,7 @@ void check_case_not_ignored(const GitDirectory& directory, const Config& config)
     throw Error(ErrorCode::invalid_input,
                 "--clean does not support core.ignoreCase, under which Git overlooks untracked "
                 "files; run 'git config core.ignoreCase false' in {}",
-                quote_text(directory.work_tree.native()));
+                quote_text(directory.work_tree.string()));
   }
 }
 

@@ -7,11 +7,13 @@
 #include <mutex>
 
 #include "client/workspace/files/batches.h"
+#include "platform/threads.h"
 #include "util/text.h"
-#include "util/threads.h"
 
 namespace weir::client {
 namespace {
+
+constexpr size_t kMaxLinkTargetBytes = 4095;  // That of Linux.
 
 constexpr uint64_t kBlockBytes = 4 * kKibibyte;
 // For the refs, and for directories that grow.
@@ -43,7 +45,7 @@ class FirstUses {
 };
 
 void check_link_target(const ObjectStore& objects, const FileChange& change, uint64_t size) {
-  if (size == 0 || size >= PATH_MAX ||
+  if (size == 0 || size > kMaxLinkTargetBytes ||
       objects.read(change.new_record->get_id(), git::ObjectType::blob).find('\0') != Bytes::npos) {
     throw Error(ErrorCode::invalid_input,
                 "cannot check out link {}: its target is empty, too long or contains a NUL byte",
@@ -110,7 +112,7 @@ void apply_attributes(const CheckoutContext& context, const LockablePolicy& lock
   FirstUses drivers;
   FirstUses encodings;
   const auto is_file = [](const FileChange& change) {
-    return change.new_record && S_ISREG(change.new_record->get_mode());
+    return change.new_record && change.new_record->is_regular_file();
   };
   const auto apply_to_batch = [&](const DirectoryBatch<FileChange>& batch) {
     for (FileChange* change : batch.items) {

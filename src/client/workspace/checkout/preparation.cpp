@@ -4,6 +4,7 @@
 #include "client/workspace/history/revision.h"
 #include "client/workspace/sparse/resolution.h"
 #include "git/tree_diff.h"
+#include "platform/file_status.h"
 #include "util/text.h"
 
 namespace weir::client {
@@ -33,7 +34,7 @@ void check_no_submodule_replaced(LocalRepository& repository, ObjectFetcher& fet
     }
     const Path directory = repository.get_directory().work_tree / change.path;
     std::error_code absent;
-    if (!is_directory(symlink_status(directory, absent))) {
+    if (try_get_entry_type(directory) != FileType::directory) {
       return false;
     }
     if (change.old_entry == nullptr && exists(directory / ".git", absent)) {

@@ -5,7 +5,7 @@
 
 #include "client/transport/progress.h"
 #include "client/workspace/checkout/file_change.h"
-#include "client/workspace/files/directory.h"
+#include "platform/directory.h"
 
 namespace weir::client {
 

@@ -19,7 +19,7 @@ std::vector<LocalRef> list_unnamed_tips(const LocalRepository& repository) {
   };
   add_tips(repository.get_directory(), "");
   for (const GitDirectory& directory : list_other_worktrees(repository.get_directory())) {
-    add_tips(directory, " in " + quote_text(directory.work_tree.native()));
+    add_tips(directory, " in " + quote_text(directory.work_tree.string()));
   }
   return tips;
 }

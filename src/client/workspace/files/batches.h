@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "client/store/paths.h"
-#include "util/threads.h"
+#include "platform/threads.h"
 
 namespace weir::client {
 

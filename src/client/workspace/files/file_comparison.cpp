@@ -1,8 +1,5 @@
 #include "client/workspace/files/file_comparison.h"
 
-#include <fcntl.h>
-#include <unistd.h>
-
 #include "client/workspace/files/batches.h"
 #include "git/hasher.h"
 #include "util/text.h"
@@ -39,17 +36,17 @@ bool has_no_builtin_conversion(const File& file, const Conversion& conversion) {
 }  // namespace
 
 bool FileComparator::has_content(const DiskEntry& entry, const git::ObjectId& id) const {
-  if (S_ISLNK(entry.status.st_mode)) {
+  if (entry.status.is_link()) {
     return is_blob_with_id(entry.directory.read_link(entry.name), id);
   }
-  const std::optional<File> file = S_ISREG(entry.status.st_mode)
-                                       ? entry.directory.open_file(entry.name, O_RDONLY)
+  const std::optional<File> file = entry.status.is_regular_file()
+                                       ? entry.directory.open_file(entry.name, OpenMode::read)
                                        : std::nullopt;
   if (!file) {
     return false;
   }
   const Conversion conversion = attributes_.get_conversion(entry.path);
-  const auto size = static_cast<uint64_t>(entry.status.st_size);
+  const auto size = entry.status.size;
   const bool needs_conversion = match_ == ContentMatch::exact && conversion.may_change_blob() &&
                                 !has_no_builtin_conversion(*file, conversion);
   if (!needs_conversion &&
@@ -102,8 +99,8 @@ bool FileComparator::has_converted_content(const File& file, uint64_t size, cons
 }
 
 bool has_stored_bytes(const DiskEntry& entry, const git::ObjectId& id) {
-  const std::optional<File> file = entry.directory.open_file(entry.name, O_RDONLY);
-  const auto size = static_cast<uint64_t>(entry.status.st_size);
+  const std::optional<File> file = entry.directory.open_file(entry.name, OpenMode::read);
+  const auto size = entry.status.size;
   return file && hash_file(*file, size, {id.get_algorithm(), git::ObjectType::blob, size}) == id;
 }
 
@@ -113,20 +110,7 @@ bool is_stored_unconverted(const File& file, const Conversion& conversion) {
 
 ByteView read_file_range(const File& file, uint64_t offset, size_t size, Bytes& buffer) {
   buffer.resize(std::max(buffer.size(), size));
-  size_t filled_size = 0;
-  while (filled_size < size) {
-    const ssize_t count =
-        TEMP_FAILURE_RETRY(::pread(file.get_descriptor(), buffer.data() + filled_size,
-                                   size - filled_size, offset + filled_size));
-    if (count < 0) {
-      throw_system_error("read", quote_text(file.get_path().native()));
-    }
-    if (count == 0) {
-      break;
-    }
-    filled_size += count;
-  }
-  return {buffer.data(), filled_size};
+  return {buffer.data(), file.read_available_at(offset, {buffer.data(), size})};
 }
 
 void clear_racy_stat_data(const WorkingDirectory& tree, const Attributes& attributes,

@@ -12,7 +12,7 @@ struct DiskEntry {
   const Directory& directory;
   std::string_view path;
   const char* name;
-  struct stat status;
+  FileStatus status;
   // The absolute path of `name`, if that stores the content of `path` outside the working tree.
   std::string_view storage_path;
 };

@@ -187,7 +187,7 @@ class FileScanner {
       return false;
     }
     const std::optional<git::ObjectHeader> header = tree_.objects.try_read_header(record.get_id());
-    return !header || header->size == static_cast<uint64_t>(entry.status.st_size) ||
+    return !header || header->size == entry.status.size ||
            attributes_.get_conversion(entry.path).may_change_blob();
   }
 

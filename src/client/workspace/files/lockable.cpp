@@ -2,21 +2,21 @@
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
-#include <fcntl.h>
 
 #include "client/large_files/unnamed_file.h"
 #include "client/store/lock_file.h"
 #include "client/store/paths.h"
 #include "client/store/staged_file.h"
+#include "platform/environment.h"
+#include "platform/file_system.h"
+#include "platform/permissions.h"
 #include "util/bytes.h"
-#include "util/environment.h"
 #include "util/text.h"
 
 namespace weir::client {
 namespace {
 
 constexpr std::string_view kHeader = "weir held locks 1\n";
-constexpr mode_t kWritePermissions = S_IWUSR | S_IWGRP | S_IWOTH;
 
 Path get_record_path(const GitDirectory& directory) {
   return directory.get_weir_directory() / "held-locks";
@@ -30,25 +30,14 @@ bool is_read_only_enabled(const Config& config) {
   return !is_disabled && config.get_bool("lfs.setlockablereadonly").value_or(true);
 }
 
-// umask(2) cannot read the mask without changing it, which other threads would see.
-mode_t read_umask() {
-  constexpr std::string_view kLabel = "Umask:";
-  constexpr int kOctalBase = 8;
-  const Bytes status = read_file_if_exists("/proc/self/status").value_or("");
-  const size_t position = status.find(kLabel);
-  return position == Bytes::npos
-             ? S_IWGRP | S_IWOTH
-             : std::strtoul(status.c_str() + position + kLabel.size(), nullptr, kOctalBase);
-}
-
 // Replaces `file`, the read-only entry `name` of `directory`, with a copy that this user owns.
 // Returns false, and changes nothing, if the entry has changed during the copy.
 bool try_replace_with_copy(const Directory& directory, const std::string& name, File& file,
-                           mode_t mode) {
-  const struct stat old_status = get_file_status(file);
-  const Path directory_path = fmt::format("/proc/self/fd/{}", directory.get_descriptor());
+                           Permissions mode) {
+  const FileStatus old_status = get_file_status(file);
+  const Path directory_path = directory.get_short_path();
   const auto is_unchanged = [&] {
-    const std::optional<struct stat> status = directory.get_status(name.c_str());
+    const std::optional<FileStatus> status = directory.get_status(name.c_str());
     return status && is_same_file_version(old_status, *status);
   };
   // It gets a name only when it is complete, so an interrupted copy leaves nothing.
@@ -62,13 +51,13 @@ bool try_replace_with_copy(const Directory& directory, const std::string& name, 
     }
     const std::string staged_name = fmt::format("tmp_weir_{:016x}", compute_checksum(name));
     directory.remove_file(staged_name.c_str());
-    if (!try_link_unnamed_file(*unnamed_copy, directory.get_descriptor(), staged_name.c_str())) {
-      throw_system_error("link a copy of", quote_text(name));
+    if (!directory.try_link_file(*unnamed_copy, staged_name.c_str())) {
+      throw Error(ErrorCode::io_failure, "cannot link a copy of {}", quote_text(name));
     }
-    rename_file(directory_path / staged_name, directory_path / name);
+    publish_file(directory_path / staged_name, directory_path / name);
     return true;
   }
-  // The file system has no O_TMPFILE, as NFS.
+  // The file system has no unnamed files, as NFS.
   for (const Path& path : list_stale_staged_files(directory_path)) {
     remove_file(path);
   }
@@ -130,23 +119,21 @@ bool try_set_read_only(const Directory& root, std::string_view path, bool is_rea
   const std::optional<Directory> directory = root.open_below(get_parent_prefix(path));
   const std::string name(get_base_name(path));
   const auto status = directory ? directory->get_status(name.c_str()) : std::nullopt;
-  if (!status || !S_ISREG(status->st_mode) || is_read_only == ((status->st_mode & S_IWUSR) == 0)) {
+  if (!status || !status->is_regular_file() || is_read_only == status->is_read_only()) {
     return true;
   }
-  const mode_t mode = is_read_only ? status->st_mode & ~kWritePermissions
-                                   : status->st_mode | S_IWUSR | apply_umask(kWritePermissions);
-  std::optional<File> file = directory->open_file(name.c_str(), O_RDONLY);
-  if (!file || ::fchmod(file->get_descriptor(), mode & ALLPERMS) == 0) {
+  const Permissions mode =
+      is_read_only ? status->permissions & ~kWritePermissions
+                   : status->permissions | kOwnerWritePermission | apply_umask(kWritePermissions);
+  std::optional<File> file = directory->open_file(name.c_str(), OpenMode::read);
+  if (!file || try_set_permissions(*file, mode)) {
     return true;
   }
   // In a shared working tree another user may own the file.
-  if (errno != EPERM) {
-    throw_system_error("change the permissions of", quote_text(path));
-  }
   if (is_read_only) {
     return false;
   }
-  if (!try_replace_with_copy(*directory, name, *file, mode & ACCESSPERMS)) {
+  if (!try_replace_with_copy(*directory, name, *file, mode & kExecutablePermissions)) {
     throw Error(ErrorCode::conflict, "{} has changed while it was being made writable",
                 quote_text(path));
   }
@@ -158,11 +145,6 @@ void set_read_only(const Directory& root, std::string_view path, bool is_read_on
     throw Error(ErrorCode::io_failure, "only the owner of {} can make it read-only",
                 quote_text(path));
   }
-}
-
-mode_t apply_umask(mode_t permissions) {
-  static const mode_t mask = read_umask();
-  return permissions & ~mask;
 }
 
 }  // namespace weir::client

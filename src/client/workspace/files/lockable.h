@@ -42,7 +42,4 @@ bool try_set_read_only(const Directory& root, std::string_view path, bool is_rea
 // The same, but it throws io_failure in that case.
 void set_read_only(const Directory& root, std::string_view path, bool is_read_only);
 
-// The permission bits that the process's umask leaves to a new file.
-mode_t apply_umask(mode_t permissions);
-
 }  // namespace weir::client

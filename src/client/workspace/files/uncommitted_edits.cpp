@@ -7,6 +7,7 @@
 #include "git/commit.h"
 #include "git/object_walk.h"
 #include "git/tree_diff.h"
+#include "platform/file_status.h"
 
 namespace weir::client {
 namespace {
@@ -17,8 +18,8 @@ constexpr const char* kAutostashFiles[] = {"MERGE_AUTOSTASH", "rebase-merge/auto
                                            "rebase-apply/autostash"};
 
 bool has_file(const Path& path) {
-  const std::filesystem::file_status status = symlink_status(path);
-  return exists(status) && !is_directory(status);
+  const FileType type = get_entry_type(path);
+  return type != FileType::absent && type != FileType::directory;
 }
 
 std::vector<git::ObjectId> read_parents(LocalRepository& repository, const git::ObjectId& commit) {
@@ -82,7 +83,7 @@ void visit_uncommitted_edits(
   for (const GitDirectory& directory : list_other_worktrees(repository.get_directory())) {
     LocalRepository worktree(directory);
     // `git worktree add --no-checkout` writes no index, and every file would count as deleted.
-    if (exists(symlink_status(worktree.get_index_path()))) {
+    if (get_entry_type(worktree.get_index_path()) != FileType::absent) {
       for (const std::string& path : list_uncommitted_edits(worktree, fetcher, paths)) {
         visit(path, directory.work_tree);
       }

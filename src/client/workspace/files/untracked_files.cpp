@@ -2,8 +2,6 @@
 
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/str_split.h>
-#include <fnmatch.h>
-#include <unistd.h>
 
 #include <mutex>
 #include <set>
@@ -14,12 +12,15 @@
 #include "client/store/paths.h"
 #include "client/store/staged_file.h"
 #include "client/workspace/files/batches.h"
-#include "client/workspace/files/directory.h"
 #include "client/workspace/index/encoded_index.h"
+#include "platform/directory.h"
+#include "platform/file_status.h"
+#include "platform/file_system.h"
+#include "platform/permissions.h"
+#include "platform/threads.h"
 #include "util/error.h"
 #include "util/path_text.h"
 #include "util/text.h"
-#include "util/threads.h"
 
 namespace weir::client {
 namespace {
@@ -48,7 +49,7 @@ GitCommand create_command(const GitDirectory& directory, const std::vector<std::
     // Keeps the Git directory of a nested virtual workspace, whose working tree may be ignored.
     command.arguments.push_back("--exclude=" + get_outer_git_directory_pattern());
     for (const Path& path : scope.ignored_directories) {
-      command.arguments.push_back("--exclude=/" + path.native());
+      command.arguments.push_back("--exclude=/" + path.string());
     }
   }
   if (!scope.paths.empty()) {
@@ -56,7 +57,7 @@ GitCommand create_command(const GitDirectory& directory, const std::vector<std::
     command.arguments.insert(command.arguments.end(), scope.paths.begin(), scope.paths.end());
     // Git takes an absent index for an empty one.
     command.added_environment = {"GIT_INDEX_FILE=" +
-                                 (directory.git_dir / "weir-absent-index").native()};
+                                 (directory.git_dir / "weir-absent-index").string()};
   }
   return command;
 }
@@ -123,11 +124,11 @@ void check_no_mount_cleaned(const GitDirectory& directory, const CleanScope& sco
 void check_repository_not_cleaned(const GitDirectory& directory) {
   for (const Path& target : {directory.common_dir, directory.common_dir / "objects"}) {
     const Path path = fs::relative(target, directory.work_tree);
-    if (!path.empty() && *path.begin() != ".." && *path.begin() != ".git") {
+    if (!path.empty() && path.get_first_name() != ".." && path.get_first_name() != ".git") {
       throw Error(ErrorCode::conflict,
                   "cannot remove the untracked files, because the Git directory {} is among them; "
                   "move it out of the working tree",
-                  quote_text(path.native()));
+                  quote_text(path.string()));
     }
   }
 }
@@ -143,12 +144,11 @@ void unlink_repositories_above_ignored_directories(const GitDirectory& directory
   for (const Path& ignored_directory : scope.ignored_directories) {
     for (Path path = ignored_directory.parent_path(); !path.empty(); path = path.parent_path()) {
       const auto is_above_path = [&](const Path& other) {
-        return (path.native() + '/').starts_with(other.native() + '/');
+        return (path.string() + '/').starts_with(other.string() + '/');
       };
-      if (std::error_code error;
-          exists(fs::symlink_status(directory.work_tree / path / ".git", error)) &&
+      if (try_get_entry_type(directory.work_tree / path / ".git") != FileType::absent &&
           std::ranges::none_of(scope.ignored_directories, is_above_path)) {
-        roots.push_back(path.native());
+        roots.push_back(path.string());
       }
     }
   }
@@ -228,12 +228,11 @@ void remove_empty_sparse_directories(const Path& work_tree, const git::SparsePro
     return;
   }
   for (const Path& entry : list_directory(work_tree / path)) {
-    if (is_directory(fs::symlink_status(entry)) && entry.filename() != ".git") {
-      remove_empty_sparse_directories(work_tree, cone, join_path(path, entry.filename().native()));
+    if (get_entry_type(entry) == FileType::directory && entry.filename() != ".git") {
+      remove_empty_sparse_directories(work_tree, cone, join_path(path, entry.filename().string()));
     }
   }
-  if (std::error_code not_empty;
-      coverage == git::Coverage::none && fs::remove(work_tree / path, not_empty)) {
+  if (coverage == git::Coverage::none && try_remove_empty_directory(work_tree / path)) {
     sync_directory((work_tree / path).parent_path());
   }
 }
@@ -258,11 +257,11 @@ bool remove_sparse_leftovers(const GitDirectory& directory, const git::SparsePro
   bool has_removed_repository = false;
   std::vector<std::string> special_paths;
   for (const Path& entry : list_directory(directory.work_tree / path)) {
-    const std::string child = join_path(path, entry.filename().native());
-    if (const fs::file_status status = fs::symlink_status(entry);
-        entry.filename() == ".git" ? !path.empty() : is_other(status)) {
+    const std::string child = join_path(path, entry.filename().string());
+    if (const FileType type = get_entry_type(entry);
+        entry.filename() == ".git" ? !path.empty() : type == FileType::other) {
       special_paths.push_back(child);
-    } else if (is_directory(status) && child != ".git") {
+    } else if (type == FileType::directory && child != ".git") {
       has_removed_repository |= remove_sparse_leftovers(directory, cone, scope, child);
     }
   }
@@ -277,8 +276,7 @@ bool remove_sparse_leftovers(const GitDirectory& directory, const git::SparsePro
       has_removed_repository |= get_base_name(child) == ".git";
     }
   }
-  if (std::error_code not_empty;
-      coverage == git::Coverage::none && fs::remove(directory.work_tree / path, not_empty)) {
+  if (coverage == git::Coverage::none && try_remove_empty_directory(directory.work_tree / path)) {
     sync_directory((directory.work_tree / path).parent_path());
   }
   return has_removed_repository;
@@ -298,7 +296,7 @@ void clean_scope(const GitDirectory& directory, const git::SparseProfile& cone,
 }
 
 bool is_in_cone(const Path& work_tree, const git::SparseProfile& cone, const std::string& path) {
-  return is_directory(fs::symlink_status(work_tree / path))
+  return get_entry_type(work_tree / path) == FileType::directory
              ? cone.get_coverage(path) == git::Coverage::full
              : cone.includes_file(path);
 }
@@ -308,15 +306,11 @@ void collect_special_paths(const Path& work_tree, std::string_view prefix,
                            std::vector<std::string>& paths) {
   std::error_code unreadable;
   for (const fs::directory_entry& entry : fs::directory_iterator(work_tree / prefix, unreadable)) {
-    if (entry.path().native().ends_with("/.git") ||
+    if (Path(entry.path()).string().ends_with("/.git") ||
         !(entry.is_symlink() || entry.is_regular_file())) {
-      paths.push_back(std::string(prefix) + entry.path().filename().native());
+      paths.push_back(std::string(prefix) + entry.path().filename().string());
     }
   }
-}
-
-bool is_access_denied(const Path& directory) {
-  return ::access(directory.c_str(), R_OK | X_OK) != 0 && errno == EACCES;
 }
 
 // Returns the root and the directories of the checked-out files. They point into `index`.
@@ -378,11 +372,9 @@ std::vector<std::string> list_unindexed_paths(const Path& work_tree, const Encod
 void remove_special_files(const GitDirectory& directory, const git::SparseProfile& cone,
                           const CleanScope& scope, std::vector<std::string> paths) {
   const Directory root = Directory::open_root(directory.work_tree);
-  const std::string git_directory_pattern = get_outer_git_directory_pattern();
   const auto is_excluded = [&](const std::string& path) {
-    const std::string name = std::string(get_base_name(path)) + '/';
     return std::ranges::count(scope.ignored_directories, Path(path)) > 0 ||
-           ::fnmatch(git_directory_pattern.c_str(), name.c_str(), 0) == 0;
+           is_outer_git_directory_name(get_base_name(path));
   };
   while (!paths.empty()) {
     std::erase_if(paths, [&](const std::string& path) {
@@ -394,19 +386,19 @@ void remove_special_files(const GitDirectory& directory, const git::SparseProfil
     }
     for (const std::string& path : std::exchange(paths, {})) {
       const std::string name(get_base_name(path));
-      const fs::file_status status = fs::symlink_status(directory.work_tree / path);
+      const FileType type = get_entry_type(directory.work_tree / path);
       const std::optional<Directory> parent = root.open_below(get_parent_prefix(path));
-      if (parent && (name == ".git" || is_other(status))) {
+      if (parent && (name == ".git" || type == FileType::other)) {
         const bool was_unreadable =
-            is_directory(status) && is_access_denied(directory.work_tree / path);
+            type == FileType::directory && is_listing_denied(directory.work_tree / path);
         parent->remove_recursively(name.c_str());
         parent->sync();
         if (was_unreadable) {
           run_git_clean(directory, scope);  // Git could not remove the directories above it.
         }
-      } else if (is_directory(status)) {
-        if (is_access_denied(directory.work_tree / path)) {
-          fs::permissions(directory.work_tree / path, fs::perms::owner_all, fs::perm_options::add);
+      } else if (type == FileType::directory) {
+        if (is_listing_denied(directory.work_tree / path)) {
+          grant_owner_access(directory.work_tree / path);
           run_git_clean(directory, scope);
         }
         collect_special_paths(directory.work_tree, path + '/', paths);
@@ -436,12 +428,11 @@ std::vector<std::string> list_unreadable_directories(const GitDirectory& directo
       list_unindexed_paths(directory.work_tree, index, list_tracked_prefixes(index));
   while (!paths.empty()) {
     std::erase_if(paths, [&](const std::string& path) {
-      std::error_code error;
       return get_base_name(path) == ".git" ||
-             !is_directory(fs::symlink_status(directory.work_tree / path, error));
+             try_get_entry_type(directory.work_tree / path) != FileType::directory;
     });
     for (const std::string& path : omit_ignored_paths(directory, std::exchange(paths, {}))) {
-      if (is_access_denied(directory.work_tree / path)) {
+      if (is_listing_denied(directory.work_tree / path)) {
         unreadable_paths.push_back(path + '/');
       } else {
         collect_special_paths(directory.work_tree, path + '/', paths);
@@ -511,11 +502,11 @@ std::vector<Path> list_entries_outside(const Path& root, std::span<const Path> d
     const Path name = entry.filename();
     std::vector<Path> inner_directories;
     for (const Path& directory : directories) {
-      if (*directory.begin() == name) {
+      if (directory.get_first_name() == name) {
         inner_directories.push_back(directory.lexically_relative(name));
       }
     }
-    if (inner_directories.empty() || !is_directory(fs::symlink_status(entry))) {
+    if (inner_directories.empty() || get_entry_type(entry) != FileType::directory) {
       paths.push_back(name);
       continue;
     }
@@ -527,19 +518,14 @@ std::vector<Path> list_entries_outside(const Path& root, std::span<const Path> d
 }
 
 void make_directories_writable(const Path& root) {
+  if (try_get_entry_type(root) != FileType::directory) {
+    return;
+  }
+  grant_owner_access(root);
   std::error_code error;
-  const auto make_writable = [&](const Path& path) {
-    if (is_directory(fs::symlink_status(path, error))) {
-      fs::permissions(path, fs::perms::owner_all, fs::perm_options::add, error);
-      return true;
-    }
-    return false;
-  };
-  if (make_writable(root)) {
-    for (fs::recursive_directory_iterator entry(root, error); entry != end(entry);
-         entry.increment(error)) {
-      make_writable(entry->path());
-    }
+  for (fs::recursive_directory_iterator entry(root, error); entry != end(entry);
+       entry.increment(error)) {
+    grant_owner_access(entry->path());
   }
 }
 

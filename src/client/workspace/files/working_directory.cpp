@@ -1,9 +1,7 @@
 #include "client/workspace/files/working_directory.h"
 
-#include <fcntl.h>
-#include <unistd.h>
-
 #include "client/store/paths.h"
+#include "platform/file_status.h"
 #include "util/text.h"
 
 namespace weir::client {
@@ -14,18 +12,17 @@ constexpr uint64_t kMaxAttributeFileBytes = 100 * kMebibyte;  // As in Git.
 
 // Like Git, it ignores a symbolic link and a file that it cannot read.
 std::optional<Bytes> read_attribute_file(const Directory& root, const std::string& path) {
-  // The file is usually absent, and faccessat() finds that with one system call instead of three.
-  if (::faccessat(root.get_descriptor(), path.c_str(), F_OK, AT_EACCESS) != 0 && errno == ENOENT) {
+  // The file is usually absent.
+  if (!root.may_have_entry(path.c_str())) {
     return std::nullopt;
   }
   const std::optional<Directory> directory = root.open_below(get_parent_prefix(path));
   const auto status = directory ? directory->get_status(kAttributeFileName) : std::nullopt;
-  if (!status || !S_ISREG(status->st_mode) ||
-      static_cast<uint64_t>(status->st_size) >= kMaxAttributeFileBytes ||
-      ::faccessat(directory->get_descriptor(), kAttributeFileName, R_OK, 0) != 0) {
+  if (!status || !status->is_regular_file() || status->size >= kMaxAttributeFileBytes ||
+      !directory->is_readable(kAttributeFileName)) {
     return std::nullopt;
   }
-  std::optional<File> file = directory->open_file(kAttributeFileName, O_RDONLY);
+  std::optional<File> file = directory->open_file(kAttributeFileName, OpenMode::read);
   if (!file) {
     return std::nullopt;
   }
@@ -33,7 +30,7 @@ std::optional<Bytes> read_attribute_file(const Directory& root, const std::strin
 }
 
 std::optional<Bytes> read_attribute_blob(const ObjectStore& objects, const IndexRecord* record) {
-  const bool is_file = record != nullptr && S_ISREG(record->get_mode());
+  const bool is_file = record != nullptr && record->is_regular_file();
   std::optional<git::Object> blob = is_file ? objects.try_read(record->get_id()) : std::nullopt;
   return blob ? std::optional(std::move(blob->data)) : std::nullopt;
 }
@@ -41,9 +38,8 @@ std::optional<Bytes> read_attribute_blob(const ObjectStore& objects, const Index
 // A file system without permissions usually reports every file as executable. If it reports none,
 // a forced checkout only writes the executable files again.
 bool may_store_executable_bit(const GitDirectory& directory) {
-  struct stat status{};
-  return ::stat((directory.git_dir / "HEAD").c_str(), &status) == 0 &&
-         (status.st_mode & S_IXUSR) == 0;
+  const std::optional<FileStatus> status = try_get_file_status(directory.git_dir / "HEAD");
+  return status && !status->is_executable();
 }
 
 }  // namespace
@@ -62,15 +58,15 @@ WorkingDirectory::WorkingDirectory(LocalRepository& repository, TreePurpose purp
       supports_links(repository.get_config().get_bool("core.symlinks").value_or(true)),
       reads_untracked_attributes(purpose == TreePurpose::general) {}
 
-bool WorkingDirectory::matches_mode(uint32_t mode, const struct stat& status) const {
+bool WorkingDirectory::matches_mode(uint32_t mode, const FileStatus& status) const {
   if (mode == git::kModeGitlink) {
-    return S_ISDIR(status.st_mode);
+    return status.is_directory();
   }
   if (mode == git::kModeSymlink) {
-    return S_ISLNK(status.st_mode) || (!supports_links && S_ISREG(status.st_mode));
+    return status.is_link() || (!supports_links && status.is_regular_file());
   }
-  const bool is_executable = (status.st_mode & S_IXUSR) != 0;
-  return S_ISREG(status.st_mode) &&
+  const bool is_executable = status.is_executable();
+  return status.is_regular_file() &&
          (!trusts_executable_bit || is_executable == (mode == git::kModeExecutable));
 }
 

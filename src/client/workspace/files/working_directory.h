@@ -3,7 +3,7 @@
 #include "client/store/local_repository.h"
 #include "client/workspace/attributes/attributes.h"
 #include "client/workspace/attributes/filter_drivers.h"
-#include "client/workspace/files/directory.h"
+#include "platform/directory.h"
 
 namespace weir::client {
 
@@ -21,7 +21,7 @@ struct WorkingDirectory {
                             std::optional<LeaseSupport> known_lease_support = std::nullopt);
 
   // Whether a file with `status` has the type and permissions of the tree entry mode `mode`.
-  bool matches_mode(uint32_t mode, const struct stat& status) const;
+  bool matches_mode(uint32_t mode, const FileStatus& status) const;
 
   // The attributes by which Git compares and stages files: a .gitattributes file in the working
   // tree overrides that of `index`. This object and the indexes must outlive the results.

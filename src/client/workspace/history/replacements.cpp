@@ -1,7 +1,7 @@
 #include "client/workspace/history/replacements.h"
 
 #include "git/commit.h"
-#include "util/environment.h"
+#include "platform/environment.h"
 #include "util/text.h"
 
 namespace weir::client {

@@ -1,12 +1,10 @@
 #include "client/workspace/index/encoded_index.h"
 
-#include <fcntl.h>
-
 #include <algorithm>
 
 #include "client/workspace/index/index_layout.h"
 #include "git/hasher.h"
-#include "util/huge_pages.h"
+#include "platform/huge_pages.h"
 #include "util/text.h"
 
 namespace weir::client {
@@ -19,7 +17,7 @@ using namespace index_layout;
 
 constexpr std::string_view kFormatName = "Git index";
 
-void read_records(Decoder& decoder, std::optional<timespec> mtime, EncodedIndex& index) {
+void read_records(Decoder& decoder, std::optional<FileTime> mtime, EncodedIndex& index) {
   const auto record_count = decoder.read_fixed<uint32_t>();
   index.records.reserve(
       std::min<size_t>(record_count, index.file.size() / git::get_hash_size(index.algorithm)));
@@ -86,7 +84,7 @@ void IndexFormat::invalidate_untracked_cache(git::HashAlgorithm algorithm) {
 }
 
 EncodedIndex EncodedIndex::parse(ByteView file, git::HashAlgorithm algorithm,
-                                 std::optional<timespec> mtime) {
+                                 std::optional<FileTime> mtime) {
   EncodedIndex index{.algorithm = algorithm, .file = file};
   const size_t body_size = file.size() - std::min(file.size(), git::get_hash_size(algorithm));
   Decoder decoder(file.substr(0, body_size), kFormatName, ErrorCode::corruption);
@@ -106,17 +104,14 @@ EncodedIndex EncodedIndex::parse(ByteView file, git::HashAlgorithm algorithm,
 }
 
 EncodedIndex EncodedIndex::read(const Path& path, git::HashAlgorithm algorithm) {
-  const std::optional<File> file = File::open_if_exists(path, O_RDONLY);
+  const std::optional<File> file = File::open_if_exists(path, OpenMode::read);
   if (!file) {
     return {.algorithm = algorithm};
   }
-  struct stat status{};
-  if (::fstat(file->get_descriptor(), &status) != 0) {
-    throw_system_error("stat", quote_text(path.native()));
-  }
+  const FileTime modification_time = get_file_status(*file).modification_time;
   // Git replaces the file and never truncates it, so the mapping stays valid.
-  const auto mapping = std::make_shared<MappedFile>(*file);
-  EncodedIndex index = parse(mapping->get_data(), algorithm, status.st_mtim);
+  const auto mapping = std::make_shared<MappedFile>(MappedFile::load_replaceable(*file));
+  EncodedIndex index = parse(mapping->get_data(), algorithm, modification_time);
   index.storage.push_back(mapping);
   return index;
 }

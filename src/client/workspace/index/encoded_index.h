@@ -9,7 +9,7 @@
 #include "client/store/config.h"
 #include "client/workspace/index/cache_tree.h"
 #include "client/workspace/index/index_record.h"
-#include "util/file.h"
+#include "platform/file.h"
 
 namespace weir::client {
 
@@ -41,7 +41,7 @@ struct EncodedIndex {
   // Throws corruption for a malformed file, and invalid_input for a required extension that is not
   // supported. With an `mtime`, it marks the racy records. `file` must outlive the index.
   static EncodedIndex parse(ByteView file, git::HashAlgorithm algorithm,
-                            std::optional<timespec> mtime = std::nullopt);
+                            std::optional<FileTime> mtime = std::nullopt);
   // As parse(). Returns an empty index if `path` does not exist.
   static EncodedIndex read(const Path& path, git::HashAlgorithm algorithm);
   // Throws corruption. Call it before the entries are written under a new checksum.

@@ -125,14 +125,14 @@ void IndexRecord::set_stat(const StatData& stat) const {
   }
 }
 
-void IndexRecord::compare_with_index_time(const timespec& index_time) {
-  if (load_big_endian<uint32_t>(data_ + kMtimeOffset) < index_time.tv_sec) {
+void IndexRecord::compare_with_index_time(const FileTime& index_time) {
+  if (load_big_endian<uint32_t>(data_ + kMtimeOffset) < index_time.seconds) {
     return;
   }
   flags_ |= kRacy;
   // An edit within the same tick of the file system's clock would have left the mtime unchanged.
   const StatData stat = get_stat();
-  if (stat.mtime_seconds > index_time.tv_sec || stat.mtime_nanoseconds >= index_time.tv_nsec) {
+  if (stat.mtime_seconds > index_time.seconds || stat.mtime_nanoseconds >= index_time.nanoseconds) {
     flags_ |= kUntrusted;
   }
 }

@@ -52,6 +52,7 @@ class IndexRecord {
   std::string_view get_path() const { return {data_ + path_offset_, path_size_}; }
   git::ObjectId get_id() const { return {algorithm_, data_ + kIdOffset}; }
   uint32_t get_mode() const { return load_big_endian<uint32_t>(data_ + kModeOffset); }
+  bool is_regular_file() const { return (get_mode() & kModeTypeMask) == kRegularModeType; }
   git::PathEntry get_version() const { return {get_mode(), get_id()}; }
   StatData get_stat() const;
 
@@ -63,14 +64,14 @@ class IndexRecord {
   bool needs_version_3() const { return has_flag(kExtended); }
 
   // Compares the entry's mtime with that of the index file that it was read from.
-  void compare_with_index_time(const timespec& index_time);
+  void compare_with_index_time(const FileTime& index_time);
   // The file was written in the same second as the index, so Git does not trust the stat data. It
   // would trust it in a newer index file.
   bool is_racy() const { return has_flag(kRacy); }
   // For stat data that was read some time before the index is written.
   void mark_racy() { flags_ |= kRacy; }
   // Whether `status` proves that the file has not changed. Unlike Git, it compares nanoseconds.
-  bool matches(const struct stat& status) const {
+  bool matches(const FileStatus& status) const {
     return !has_flag(kUntrusted) && get_stat().matches(status);
   }
 
@@ -82,6 +83,8 @@ class IndexRecord {
   void set_stat(const StatData& stat) const;
 
  private:
+  static constexpr uint32_t kModeTypeMask = 0170000;
+  static constexpr uint32_t kRegularModeType = git::kModeFile & kModeTypeMask;
   static constexpr size_t kModeOffset = 24;
   static constexpr size_t kIdOffset = 40;
   static constexpr size_t kAlignment = 8;

@@ -6,9 +6,9 @@
 #include "client/workspace/index/encoded_index.h"
 #include "client/workspace/index/index_layout.h"
 #include "git/hasher.h"
-#include "util/environment.h"
+#include "platform/environment.h"
+#include "platform/threads.h"
 #include "util/text.h"
-#include "util/threads.h"
 
 namespace weir::client {
 namespace {

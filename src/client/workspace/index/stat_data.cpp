@@ -8,22 +8,23 @@ constexpr uint32_t kWrappedSize = 0x80000000;
 
 }  // namespace
 
-StatData StatData::from_status(const struct stat& status) {
-  const auto size = static_cast<uint32_t>(status.st_size);
+StatData StatData::from_status(const FileStatus& status) {
+  const auto size = static_cast<uint32_t>(status.size);
+  const FileId id = get_git_file_id(status);
   return {
-      .ctime_seconds = static_cast<uint32_t>(status.st_ctim.tv_sec),
-      .ctime_nanoseconds = static_cast<uint32_t>(status.st_ctim.tv_nsec),
-      .mtime_seconds = static_cast<uint32_t>(status.st_mtim.tv_sec),
-      .mtime_nanoseconds = static_cast<uint32_t>(status.st_mtim.tv_nsec),
-      .device = static_cast<uint32_t>(status.st_dev),
-      .inode = static_cast<uint32_t>(status.st_ino),
-      .user_id = status.st_uid,
-      .group_id = status.st_gid,
-      .size = size == 0 && status.st_size != 0 ? kWrappedSize : size,
+      .ctime_seconds = static_cast<uint32_t>(status.git_ctime.seconds),
+      .ctime_nanoseconds = static_cast<uint32_t>(status.git_ctime.nanoseconds),
+      .mtime_seconds = static_cast<uint32_t>(status.modification_time.seconds),
+      .mtime_nanoseconds = static_cast<uint32_t>(status.modification_time.nanoseconds),
+      .device = static_cast<uint32_t>(id.device),
+      .inode = static_cast<uint32_t>(id.inode),
+      .user_id = status.owner_id,
+      .group_id = status.group_id,
+      .size = size == 0 && status.size != 0 ? kWrappedSize : size,
   };
 }
 
-bool StatData::matches(const struct stat& status) const {
+bool StatData::matches(const FileStatus& status) const {
   StatData current = from_status(status);
   current.device = device;
   return current == *this;

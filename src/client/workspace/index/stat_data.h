@@ -1,13 +1,11 @@
 #pragma once
 
-#include <sys/stat.h>
-
-#include <cstdint>
+#include "platform/file_status.h"
 
 namespace weir::client {
 
-// The fields of struct stat that Git's index caches, each truncated to 32 bits. All zero means that
-// the file has to be read to learn whether it changed.
+// The fields of a file's status that Git's index caches, each truncated to 32 bits. All zero means
+// that the file has to be read to learn whether it changed.
 struct StatData {
   uint32_t ctime_seconds = 0;
   uint32_t ctime_nanoseconds = 0;
@@ -19,11 +17,11 @@ struct StatData {
   uint32_t group_id = 0;
   uint32_t size = 0;
 
-  static StatData from_status(const struct stat& status);
+  static StatData from_status(const FileStatus& status);
 
   // Whether `status` shows the same version of the file. The device is ignored, as in Git, because
   // it can change across a reboot.
-  bool matches(const struct stat& status) const;
+  bool matches(const FileStatus& status) const;
 
   bool operator==(const StatData&) const = default;
 };

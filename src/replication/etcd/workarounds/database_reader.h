@@ -8,7 +8,7 @@
 
 #include <map>
 
-#include "util/file.h"
+#include "platform/file.h"
 
 namespace weir::replication {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <array>
 
-#include "util/child_process.h"
+#include "platform/child_process.h"
 
 namespace weir::replication {
 namespace {

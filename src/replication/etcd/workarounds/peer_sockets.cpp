@@ -5,8 +5,8 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include "platform/file.h"
 #include "util/error.h"
-#include "util/file.h"
 
 namespace weir::replication {
 namespace {

@@ -1,6 +1,6 @@
 #include "replication/etcd/workarounds/tested_versions.h"
 
-#include "util/child_process.h"
+#include "platform/child_process.h"
 #include "util/error.h"
 #include "util/text.h"
 

@@ -10,7 +10,7 @@
 #include <string>
 #include <vector>
 
-#include "util/file.h"
+#include "platform/file.h"
 
 namespace weir::replication {
 

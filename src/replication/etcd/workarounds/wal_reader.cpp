@@ -36,7 +36,7 @@ constexpr size_t kFilesNeededForPosition = 2;
 
 const Bytes& get_boot_id() {
   static const Bytes boot_id = [] {
-    File file = File::open("/proc/sys/kernel/random/boot_id", O_RDONLY);
+    File file = File::open("/proc/sys/kernel/random/boot_id", OpenMode::read);
     return read_all(file, kKibibyte, "boot id");
   }();
   return boot_id;
@@ -124,7 +124,7 @@ const DiskStatus& WalReader::refresh() {
 }
 
 void WalReader::open_file(const Path& path, const Bytes& identity) {
-  file_ = File::open(path, O_RDONLY);
+  file_ = File::open(path, OpenMode::read);
   file_identity_ = identity;
   offset_ = 0;
   synced_offset_ = 0;

@@ -9,8 +9,8 @@
 
 #include <functional>
 
+#include "platform/file.h"
 #include "replication/rejoin/rejoin_controller.h"
-#include "util/file.h"
 
 namespace weir::replication {
 

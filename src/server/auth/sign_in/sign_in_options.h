@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
+#include "platform/file.h"
 #include "util/clock.h"
-#include "util/file.h"
 
 namespace weir::server {
 

@@ -4,12 +4,12 @@
 #include <map>
 
 #include "net/http_client.h"
+#include "platform/threads.h"
 #include "replication/model/tokens.h"
 #include "replication/replica.h"
 #include "server/auth/sign_in/issuer_keys.h"
 #include "server/auth/sign_in/sign_in_options.h"
 #include "server/metrics/metrics.h"
-#include "util/threads.h"
 
 namespace weir::server {
 

@@ -4,8 +4,9 @@
 
 #include <latch>
 
+#include "platform/random.h"
+#include "platform/threads.h"
 #include "support/error_matchers.h"
-#include "util/threads.h"
 
 namespace weir::client {
 namespace {

@@ -5,8 +5,8 @@
 #include "client/store/pack_writer.h"
 #include "client/store/scratch_repository.h"
 #include "git/commit.h"
+#include "platform/threads.h"
 #include "support/random_content.h"
-#include "util/threads.h"
 
 namespace weir::client {
 namespace {
@@ -113,10 +113,10 @@ TEST_P(ObjectStoreTest, ConcurrentAppendsKeepOffsetsAndChecksum) {
 
 TEST_P(ObjectStoreTest, AbandonedAndKilledWritersLeaveNothing) {
   EXPECT_EQ(PackWriter(store).commit(), std::nullopt);
-  EXPECT_TRUE(is_empty(pack_directory));
+  EXPECT_TRUE(std::filesystem::is_empty(pack_directory));
   write_file(pack_directory / "tmp_weir_unlocked", "partial");
   remove_stale_pack_files(store);
-  EXPECT_TRUE(is_empty(pack_directory));
+  EXPECT_TRUE(std::filesystem::is_empty(pack_directory));
 }
 
 TEST_P(ObjectStoreTest, ReportsADamagedObjectAsCorruption) {

@@ -3,6 +3,7 @@
 #include "client/host_store/stored_packs.h"
 #include "client/store/pack_writer.h"
 #include "client/store/scratch_repository.h"
+#include "platform/file_system.h"
 
 namespace weir::client {
 namespace {
@@ -36,7 +37,7 @@ class PackLinkTest : public testing::TestWithParam<const char*> {
 TEST_P(PackLinkTest, LinksAnEqualReplacement) {
   write_file_atomically(get_file_path(), read_file(get_file_path()));
   ASSERT_TRUE(try_link_pack(*pack, objects));
-  EXPECT_EQ(hard_link_count(get_file_path()), 2);
+  EXPECT_EQ(std::filesystem::hard_link_count(get_file_path()), 2);
   EXPECT_EQ(objects.read(blob_id, git::ObjectType::blob), kContent);
   EXPECT_TRUE(objects.get_packs().front()->is_promisor());
 }

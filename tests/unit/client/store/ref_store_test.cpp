@@ -4,7 +4,7 @@
 
 #include "client/store/lock_file.h"
 #include "client/store/scratch_repository.h"
-#include "util/threads.h"
+#include "platform/threads.h"
 
 namespace weir::client {
 namespace {
@@ -123,7 +123,7 @@ TEST_F(RefStoreTest, GitAndWeirHonourEachOthersLocks) {
     remove_stale_locks(directory);
     EXPECT_NE(git.try_run({"update-ref", "refs/heads/main", "main^"}).exit.code, 0);
   }
-  write_file(path.native() + ".lock", "");
+  write_file(path.string() + ".lock", "");
   EXPECT_THAT([&] { refs.update({{"refs/heads/main", old_id}}, ""); },
               ThrowsError(ErrorCode::conflict, "held by Git"));
 }
@@ -137,7 +137,7 @@ TEST_F(RefStoreTest, TheLockOfAKilledProcessNeedsNoManualRemoval) {
   leave_stale_lock(path);
   remove_stale_locks(directory);
   git.run({"update-ref", "refs/heads/main", new_id.to_hex(), old_id.to_hex()});
-  EXPECT_TRUE(is_empty(directory.get_weir_directory() / "locks"));
+  EXPECT_TRUE(std::filesystem::is_empty(directory.get_weir_directory() / "locks"));
 }
 
 }  // namespace

@@ -12,6 +12,7 @@
 #include "git/chunking/blob_chunker.h"
 #include "git/chunking/chunk.h"
 #include "git/delta.h"
+#include "platform/file_system.h"
 #include "support/error_matchers.h"
 #include "wire/large_files.h"
 

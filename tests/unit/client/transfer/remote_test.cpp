@@ -10,8 +10,8 @@
 #include "client/transfer/fake_node.h"
 #include "client/transport/retry_policy.h"
 #include "net/queue_progress.h"
+#include "platform/threads.h"
 #include "support/error_matchers.h"
-#include "util/threads.h"
 
 namespace weir::client {
 namespace {

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "client/virtual/tree/file_tree.h"
+#include "platform/file_system.h"
 
 namespace weir::client {
 
@@ -29,12 +30,12 @@ class SimulatedKernel {
     Descriptor file;
     retry_if_stale([&](bool revalidates) {
       file = root_;
-      for (const Path& name : path) {
+      for (const Path& name : path.list_names()) {
         const mode_t type = name == path.filename() ? S_IFREG : S_IFDIR;
         const Descriptor directory = file;
         file = look_up(*directory, name, revalidates);
         if (!file) {
-          file = add_reference(tree_.create_node(directory->id, name.native(), type | 0644).id);
+          file = add_reference(tree_.create_node(directory->id, name.string(), type | 0644).id);
           directory->entries[name] = file;
         }
       }
@@ -48,7 +49,7 @@ class SimulatedKernel {
   // Returns null if the path is absent.
   Descriptor find_path(const Path& path, bool revalidates = false) {
     Descriptor inode = root_;
-    for (const Path& name : path) {
+    for (const Path& name : path.list_names()) {
       inode = inode ? look_up(*inode, name, revalidates) : nullptr;
     }
     return inode;
@@ -63,7 +64,7 @@ class SimulatedKernel {
     retry_if_stale([&](bool revalidates) {
       const Descriptor directory = get_path(path.parent_path(), revalidates);
       const Descriptor file = get_path(path, revalidates);
-      tree_.remove_node(directory->id, path.filename().native());
+      tree_.remove_node(directory->id, path.filename().string());
       directory->entries[path.filename()] = nullptr;
     });
   }
@@ -76,8 +77,8 @@ class SimulatedKernel {
       const Descriptor new_directory = get_path(target.parent_path(), revalidates);
       const Descriptor file = get_path(source, revalidates);
       const Descriptor replaced = find_path(target, revalidates);
-      tree_.rename_node(old_directory->id, source.filename().native(), new_directory->id,
-                        target.filename().native(), 0);
+      tree_.rename_node(old_directory->id, source.filename().string(), new_directory->id,
+                        target.filename().string(), 0);
       before_reply();
       old_directory->entries[source.filename()] = nullptr;
       new_directory->entries[target.filename()] = file;

@@ -5,6 +5,7 @@
 #include <random>
 
 #include "client/virtual/state/state_storage.h"
+#include "platform/file_system.h"
 
 namespace weir::client {
 

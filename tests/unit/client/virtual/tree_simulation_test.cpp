@@ -14,7 +14,7 @@
 
 #include "client/virtual/simulated_kernel.h"
 #include "client/virtual/simulated_mount.h"
-#include "util/environment.h"
+#include "platform/environment.h"
 
 namespace weir::client {
 namespace {

@@ -101,12 +101,12 @@ TEST(IndexTest, ClearsStatDataThatIsNotOlderThanTheFile) {
 }
 
 TEST(IndexTest, TrustsStatDataOnlyIfItIsOlderThanTheFileByNanoseconds) {
-  struct stat status{};
-  status.st_mtim = {1000, 500};
+  FileStatus status;
+  status.modification_time = {1000, 500};
   Index index = make_index({"file"});
   index.entries[0].stat = StatData::from_status(status);
   const Bytes data = index.encode(kAlgorithm);
-  const auto read_record = [&](timespec index_time) {
+  const auto read_record = [&](FileTime index_time) {
     return EncodedIndex::parse(data, kAlgorithm, index_time).records.front();
   };
   EXPECT_FALSE(read_record({1000, 500}).matches(status));
@@ -116,8 +116,8 @@ TEST(IndexTest, TrustsStatDataOnlyIfItIsOlderThanTheFileByNanoseconds) {
 }
 
 TEST(StatDataTest, StoresAMultipleOfFourGibibytesAsNonzero) {
-  struct stat status{};
-  status.st_size = 4 * kGibibyte;
+  FileStatus status;
+  status.size = 4 * kGibibyte;
   EXPECT_EQ(StatData::from_status(status).size, 0x80000000);
 }
 

@@ -452,7 +452,7 @@ void SegmentSimulation::check_nothing_is_left() {
   converge();
   for (const Voter& voter : cluster_.voters) {
     for (const auto& file : std::filesystem::directory_iterator(voter.get_segment_directory())) {
-      const auto id = storage::SegmentId::try_parse_hex(file.path().stem().native());
+      const auto id = storage::SegmentId::try_parse_hex(file.path().stem().string());
       if (!id || file.path().extension() != ".segment" ||
           !find_segment(*cluster_.log.get_head(), cluster_.repository_id, id->get_bytes())) {
         throw Violation(fmt::format("{} keeps the unreferenced file {}", voter.member.name,
