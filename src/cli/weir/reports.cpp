@@ -90,7 +90,7 @@ std::string describe_local_changes(const client::LocalChanges& changes) {
     }
   }
   return lines.empty() ? "No tracked file has a local change."
-                       : "Local changes:" + client::format_list(lines);
+                       : "Local changes:" + format_list(lines);
 }
 
 void print_checkout(Console& console, const client::CheckoutResult& result,

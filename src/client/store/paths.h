@@ -1,10 +1,10 @@
 #pragma once
 
-#include <span>
 #include <string>
 #include <string_view>
 
 #include "util/path_text.h"
+#include "util/suggestion.h"
 
 namespace weir::client {
 
@@ -15,9 +15,5 @@ inline bool is_from_current_directory(std::string_view path) {
   const std::string_view first_name = path.substr(0, path.find('/'));
   return first_name == "." || first_name == "..";
 }
-
-// Formats `items` as an indented list for an error message, each on a new line and passed
-// through escape_text(). A long list is shortened, and ends with the number of omitted items.
-std::string format_list(std::span<const std::string> items);
 
 }  // namespace weir::client

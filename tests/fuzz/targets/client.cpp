@@ -3,11 +3,11 @@
 #include "client/store/loose_objects.h"
 #include "client/store/packed_refs.h"
 #include "client/store/promise_ledger.h"
-#include "client/workspace/attributes/attribute_file.h"
 #include "client/workspace/checkout/intent.h"
 #include "client/workspace/history/refspec.h"
 #include "client/workspace/index/index.h"
 #include "fuzz_target.h"
+#include "git/attributes/attribute_file.h"
 #include "git/compression.h"
 #include "git/hasher.h"
 
@@ -75,7 +75,7 @@ std::vector<FuzzTarget> list_client_targets() {
       {"loose-object", run_loose_object, {"blob 2\0ab"s}},
       {"promises", run_promises, {fmt::format("weir-promises 1\no\trefs/a\t{}\t1\ttree:0\n", id)}},
       {"attributes",
-       [](ByteView input) { AttributeFile::parse(input, false); },
+       [](ByteView input) { git::AttributeFile::parse(input, false); },
        {"[attr]m a -b\n\"a\\040b\" text eol=crlf !c m\n"}},
       {"profile",
        run_profile,

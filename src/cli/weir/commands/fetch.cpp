@@ -35,7 +35,7 @@ void run_fetch(const Arguments& arguments, Console& console) {
     throw Error(ErrorCode::conflict,
                 "these refs keep their value, because the update is no fast-forward and their "
                 "refspec has no '+', or because another ref is in the way:{}",
-                client::format_list(result.rejected_names));
+                format_list(result.rejected_names));
   }
 
   nlohmann::json refs = nlohmann::json::array();
@@ -53,7 +53,7 @@ void run_fetch(const Arguments& arguments, Console& console) {
       lines.empty() && result.object_count == 0
           ? "Every branch and tag is up to date."
           : fmt::format("Fetched {}{}{}", format_count(result.object_count, "object"),
-                        lines.empty() ? "." : ":", client::format_list(lines)));
+                        lines.empty() ? "." : ":", format_list(lines)));
 }
 
 }  // namespace

@@ -34,8 +34,7 @@ void run_pin(const Arguments& arguments, Console& console) {
   if (arguments.removes_pins) {
     const std::vector<std::string> commits =
         to_hex(client::unpin(repository, fetcher, arguments.revisions));
-    console.print_result({{"unpinned", commits}},
-                         "No longer pinned:" + client::format_list(commits));
+    console.print_result({{"unpinned", commits}}, "No longer pinned:" + format_list(commits));
     return;
   }
   const client::PinResult result = client::pin(repository, fetcher, arguments.revisions);
@@ -46,7 +45,7 @@ void run_pin(const Arguments& arguments, Console& console) {
       commits.empty()
           ? "Nothing needs a pin: the server's refs reach every commit that local work rests on."
           : fmt::format("Pinned until {}:{}", format_time(result.expiry_time),
-                        client::format_list(commits)));
+                        format_list(commits)));
 }
 
 }  // namespace

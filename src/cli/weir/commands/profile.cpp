@@ -98,7 +98,7 @@ void change_profiles(Arguments& arguments, bool keeps_current, Console& console)
       git::SparseProfile::from_directories(arguments.directories));
   if (!missing.empty()) {
     throw Error(ErrorCode::not_found, "the commit does not have these directories:{}",
-                client::format_list(missing));
+                format_list(missing));
   }
   client::Selection selection = client::Selection::create_empty();
   if (keeps_current) {

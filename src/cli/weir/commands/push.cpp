@@ -50,7 +50,7 @@ void run_push(Console& console, client::PushCommand command) {
        {"pushed_large_files", result.report.sent.large_blob_count},
        {"transfer", to_json(statistics)}},
       fmt::format("Pushed {} in {}:{}", format_count(result.report.sent.object_count, "object"),
-                  format_byte_count(statistics.sent_bytes), client::format_list(lines)));
+                  format_byte_count(statistics.sent_bytes), format_list(lines)));
 }
 
 }  // namespace

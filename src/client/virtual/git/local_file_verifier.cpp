@@ -61,14 +61,14 @@ bool LocalFileVerifier::has_content(const File& file, const std::string& path,
     return false;
   }
   const ByteView content = read_file_range(file, 0, size, buffer);
-  const std::optional<Bytes> stored = convert_to_blob(conversion, content);
+  const std::optional<Bytes> stored = git::convert_to_blob(conversion, content);
   if (stored && git::hash_object(blob.get_algorithm(), git::ObjectType::blob, *stored) == blob) {
     return true;
   }
   // A conversion may not be reversible, as for a blob with mixed line endings.
   const std::optional<git::Object> object =
       conversion.may_change_blob() ? objects_.try_read(blob) : std::nullopt;
-  return object && convert_to_file(conversion, blob, object->data) == content;
+  return object && git::convert_to_file(conversion, blob, object->data) == content;
 }
 
 // Throws if only the server has the file.

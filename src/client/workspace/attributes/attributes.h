@@ -1,71 +1,22 @@
+// The attributes of a workspace: those of src/git, with the settings of this repository and user.
+
 #pragma once
 
-#include <absl/container/node_hash_map.h>
-
-#include <functional>
-#include <map>
-#include <mutex>
-
 #include "client/store/config.h"
-#include "client/workspace/attributes/attribute_file.h"
-#include "client/workspace/attributes/conversion.h"
+#include "git/attributes/attributes.h"
 
 namespace weir::client {
 
-inline constexpr char kAttributeFileName[] = ".gitattributes";
+using git::Attributes;
+using git::Conversion;
+using git::kAttributeFileName;
+using git::TextDetection;
 
-// What the attributes depend on besides the .gitattributes files.
-struct AttributeSettings {
-  std::string global_rules;   // The system's and the user's attribute files.
-  std::string local_rules;    // info/attributes, which overrides every other file.
-  bool detects_text = false;  // core.autocrlf is true or input.
-  bool prefers_crlf = false;  // From core.autocrlf and core.eol.
-  bool ignores_case = false;  // core.ignoreCase
-
+struct AttributeSettings : git::ExternalAttributes {
   // Throws invalid_input if Git is told to read attributes from a tree.
   static AttributeSettings load(const GitDirectory& directory, const Config& config);
 
   uint64_t compute_checksum() const;
-};
-
-// Maps paths to conversions. It reads the .gitattributes file of a directory when a path below it
-// is first looked up. Thread-safe.
-class Attributes {
- public:
-  // Returns the content of the .gitattributes file at `path`, or nullopt if there is none.
-  using FileReader = std::function<std::optional<Bytes>(const std::string& path)>;
-
-  Attributes(const AttributeSettings& settings, FileReader read_file);
-
-  Conversion get_conversion(std::string_view path) const;
-
- private:
-  // The attributes of one path. Each name occurs once, with its value of highest precedence.
-  using Assignments = std::vector<const Attribute*>;
-
-  struct DirectoryRules {
-    AttributeFile file;
-    size_t prefix_size = 0;
-    const DirectoryRules* ancestor = nullptr;  // The nearest one that has a rule.
-  };
-
-  const DirectoryRules& get_rules(std::string_view prefix) const;
-  AttributeFile parse_file(std::string_view text) const;
-  Assignments get_assignments(std::string_view path) const;
-  void apply_file(const AttributeFile& file, std::string_view relative_path,
-                  Assignments& assignments) const;
-  void assign(const std::vector<Attribute>& attributes, Assignments& assignments) const;
-
-  const bool detects_text_;
-  const bool prefers_crlf_;
-  const bool ignores_case_;
-  const FileReader read_file_;
-  const AttributeFile global_file_;
-  const AttributeFile local_file_;
-  std::map<std::string, std::vector<Attribute>> macros_;
-
-  mutable std::mutex mutex_;
-  mutable absl::node_hash_map<std::string, DirectoryRules> rules_by_prefix_;
 };
 
 }  // namespace weir::client

@@ -217,7 +217,7 @@ void FileWriter::write_change(const Directory& directory, FileChange& change,
 // One write, so that an interruption ends at a page boundary (partial_write.h).
 void FileWriter::rewrite_file(const File& file, FileChange& change, ByteView old_content,
                               ByteView blob) {
-  const std::optional<Bytes> converted = convert_to_file(
+  const std::optional<Bytes> converted = git::convert_to_file(
       change.is_converted ? context_.new_attributes.get_conversion(change.get_path())
                           : Conversion(),
       change.new_record->get_id(), blob);

@@ -136,7 +136,7 @@ void apply_attributes(const CheckoutContext& context, const LockablePolicy& lock
     }
   }
   for (const auto& [encoding, path] : encodings.get_paths()) {
-    if (!is_encoding_supported(encoding)) {
+    if (!git::is_encoding_supported(encoding)) {
       throw Error(ErrorCode::invalid_input, "{} needs the unknown working-tree-encoding {}",
                   quote_text(path), quote_text(encoding));
     }

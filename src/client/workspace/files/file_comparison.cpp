@@ -92,9 +92,9 @@ bool FileComparator::has_converted_content(const File& file, uint64_t size, cons
   const auto is_source = [&](ByteView blob) {
     return is_blob_with_id(blob, id) &&
            (match_ == ContentMatch::equivalent ||
-            convert_to_file(conversion, id, blob).value_or(Bytes(blob)) == content);
+            git::convert_to_file(conversion, id, blob).value_or(Bytes(blob)) == content);
   };
-  const std::optional<Bytes> blob = convert_to_blob(conversion, content);
+  const std::optional<Bytes> blob = git::convert_to_blob(conversion, content);
   return (blob && is_source(*blob)) || (match_ == ContentMatch::exact && is_source(content));
 }
 

@@ -93,7 +93,7 @@ Attributes WorkingDirectory::get_checkout_attributes(const EncodedIndex& index,
 
 void write_converted(ByteView blob, const git::ObjectId& id, const Conversion& conversion,
                      Sink& output) {
-  const std::optional<Bytes> converted = convert_to_file(conversion, id, blob);
+  const std::optional<Bytes> converted = git::convert_to_file(conversion, id, blob);
   output.write(converted ? ByteView(*converted) : blob);
 }
 

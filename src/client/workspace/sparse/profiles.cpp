@@ -3,11 +3,9 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
-#include <set>
 
 #include "client/store/paths.h"
-#include "git/object_walk.h"
-#include "git/tree_diff.h"
+#include "git/tree.h"
 #include "util/error.h"
 #include "util/suggestion.h"
 #include "util/text.h"
@@ -58,59 +56,6 @@ class DirectoryFinder {
 };
 
 }  // namespace
-
-std::vector<std::string> ProfileCatalog::list_names() const {
-  std::vector<std::string> names;
-  const auto directory = git::find_path(objects_, tree_, kProfileDirectory);
-  if (directory && directory->mode == git::kModeTree) {
-    git::diff_trees(objects_, git::ObjectId(objects_.get_algorithm()), directory->id,
-                    [&](const git::TreeChange& change) {
-                      if (change.new_entry->is_blob()) {
-                        names.emplace_back(change.path);
-                      }
-                      return true;
-                    });
-  }
-  return names;
-}
-
-Selection ProfileCatalog::read_profile(const std::string& name) const {
-  const std::string path = fmt::format("{}/{}", kProfileDirectory, name);
-  const std::optional<git::PathEntry> file = git::find_path(objects_, tree_, path);
-  const bool is_file = file && (file->mode == git::kModeFile || file->mode == git::kModeExecutable);
-  if (!is_file || name != escape_text(name)) {
-    std::vector<std::string> names = list_names();
-    const std::string suggestion = suggest_name(name, names);
-    throw Error(ErrorCode::not_found, "there is no profile {}{}; {}/ has{}", quote_text(name),
-                suggestion, kProfileDirectory, names.empty() ? " none" : ":" + format_list(names));
-  }
-  const Bytes content = objects_.read(file->id, git::ObjectType::blob);
-  if (content.size() > kMaxProfileBytes) {
-    throw Error(ErrorCode::limit_exceeded, "{} is larger than {}", quote_text(path),
-                format_byte_count(kMaxProfileBytes));
-  }
-  return Selection::parse(content, path);
-}
-
-git::SparseProfile ProfileCatalog::resolve(const Selection& selection) const {
-  std::vector<std::string> directories = selection.directories.get_directories();
-  std::vector<std::string> pending = selection.profile_names;
-  std::set<std::string> included;
-  while (!pending.empty()) {
-    const auto [name, is_new] = included.insert(std::move(pending.back()));
-    pending.pop_back();
-    if (included.size() > kMaxIncludedProfiles) {
-      throw Error(ErrorCode::limit_exceeded, "more than {} profiles are included",
-                  kMaxIncludedProfiles);
-    }
-    if (is_new) {
-      const Selection profile = read_profile(*name);
-      std::ranges::copy(profile.profile_names, std::back_inserter(pending));
-      std::ranges::copy(profile.directories.get_directories(), std::back_inserter(directories));
-    }
-  }
-  return git::SparseProfile::from_directories(std::move(directories));
-}
 
 git::SparseProfile ProfileCatalog::resolve_or_keep(const SparseState& state,
                                                    Progress* progress) const {

@@ -4,7 +4,6 @@
 #include <ranges>
 
 #include "client/store/lock_file.h"
-#include "client/workspace/attributes/conversion.h"
 #include "git/commit.h"
 #include "git/object_check.h"
 #include "git/tree_diff.h"
@@ -14,8 +13,6 @@
 namespace weir::client {
 namespace {
 
-constexpr std::string_view kIncludeDirective = "%include";
-constexpr std::string_view kRootFilesDirective = "%root-files";
 constexpr std::string_view kProfileComment = "# weir v1 profile ";
 constexpr std::string_view kDirectoryComment = "# weir v1 directory /";
 constexpr char kSparseIndexKey[] = "index.sparse";
@@ -121,69 +118,7 @@ bool is_head_past_limits(LocalRepository& repository, const Path& git_dir) {
   }
 }
 
-std::string parse_include(std::string_view line) {
-  const size_t separator = line.find_first_of(" \t");
-  if (line.substr(0, separator) != kIncludeDirective || separator == std::string_view::npos) {
-    throw Error(ErrorCode::invalid_input, "expected '{} NAME', but found {}", kIncludeDirective,
-                quote_text(line));
-  }
-  return unquote_c_string(line.substr(line.find_first_not_of(" \t", separator)));
-}
-
-void parse_directive(std::string_view line, size_t line_number, Selection& selection) {
-  try {
-    const std::string_view directive = git::strip_profile_comment(line);
-    if (directive == kRootFilesDirective) {
-      selection.allows_no_directory = true;
-    } else {
-      selection.profile_names.push_back(parse_include(directive));
-    }
-  } catch (const Error& error) {
-    throw Error(error.get_code(), "line {}: {}", line_number, error.what());
-  }
-}
-
-Selection parse_text(std::string_view text) {
-  Selection selection;
-  std::string directory_lines;  // With the line numbers of `text`.
-  size_t line_number = 0;
-  for (const std::string_view line : split_trimmed_lines(text)) {
-    ++line_number;
-    if (line.starts_with('%')) {
-      parse_directive(line, line_number, selection);
-    } else {
-      directory_lines.append(line);
-    }
-    directory_lines.push_back('\n');
-  }
-  selection.directories = git::SparseProfile::parse(directory_lines);
-  return selection;
-}
-
 }  // namespace
-
-Selection Selection::parse(ByteView content, std::string_view file_name) {
-  // Windows PowerShell writes UTF-16 by default.
-  const bool is_utf16 = content.starts_with("\xff\xfe") || content.starts_with("\xfe\xff");
-  const auto decoded = is_utf16 ? convert_to_blob({.encoding = "UTF-16"}, content) : std::nullopt;
-  try {
-    return parse_text(decoded ? *decoded : content);
-  } catch (const Error& error) {
-    throw Error(error.get_code(), "{}: {}", quote_text(file_name), error.what());
-  }
-}
-
-void Selection::add(const Selection& other) {
-  allows_no_directory |= other.allows_no_directory;
-  for (const std::string& name : other.profile_names) {
-    if (std::ranges::count(profile_names, name) == 0) {
-      profile_names.push_back(name);
-    }
-  }
-  std::vector<std::string> all = directories.get_directories();
-  std::ranges::copy(other.directories.get_directories(), std::back_inserter(all));
-  directories = git::SparseProfile::from_directories(std::move(all));
-}
 
 std::string SparseState::to_sparse_checkout() const {
   std::string text;

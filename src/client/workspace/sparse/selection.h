@@ -4,31 +4,14 @@
 
 #include "client/store/local_repository.h"
 #include "client/transport/progress.h"
-#include "git/sparse_profile.h"
+#include "git/profiles/named_profiles.h"
 
 namespace weir::client {
 
 // Git ignores this extension, and libgit2 refuses a repository that has it.
 inline constexpr char kLibraryGuardKey[] = "extensions.noop-v1";
 
-// The content of a profile or a sparse file: named profiles and directories, whose union is checked
-// out. The default value selects the whole tree.
-struct Selection {
-  std::vector<std::string> profile_names;
-  git::SparseProfile directories;
-  bool allows_no_directory = false;  // The user asked for only the files of the root.
-
-  // Selects only the files of the root directory.
-  static Selection create_empty() { return {{}, git::SparseProfile::from_directories({})}; }
-
-  // Parses one directory, "%include NAME" or "%root-files" a line, in UTF-8 or in UTF-16 with a
-  // byte order mark. Throws invalid_input with `file_name` and the line number.
-  static Selection parse(ByteView content, std::string_view file_name);
-
-  void add(const Selection& other);
-
-  bool operator==(const Selection&) const = default;
-};
+using git::Selection;
 
 // The sparse state of a working tree. It lives in Git's info/sparse-checkout: `cone` as patterns
 // and `selection` as comments. So they change together, and `git sparse-checkout` replaces both.

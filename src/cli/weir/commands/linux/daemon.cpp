@@ -144,11 +144,11 @@ void run_for_each_workspace(const client::WorkspaceRegistry& registry,
   }
   if (!failed.empty()) {
     throw Error(ErrorCode::unavailable, "the errors above concern these workspaces:{}",
-                client::format_list(failed));
+                format_list(failed));
   }
-  console.print_result({{"workspaces", completed}},
-                       completed.empty() ? "No workspace is registered."
-                                         : "Done for:" + client::format_list(completed));
+  console.print_result({{"workspaces", completed}}, completed.empty()
+                                                        ? "No workspace is registered."
+                                                        : "Done for:" + format_list(completed));
 }
 
 // The systemd user units run these.

@@ -1,4 +1,4 @@
-#include "client/workspace/attributes/attribute_file.h"
+#include "git/attributes/attribute_file.h"
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
@@ -7,7 +7,7 @@
 
 #include "util/text.h"
 
-namespace weir::client {
+namespace weir::git {
 namespace {
 
 constexpr std::string_view kBlanks = " \t\r";
@@ -77,12 +77,11 @@ AttributeFile AttributeFile::parse(std::string_view text, bool ignores_case) {
     if (pattern.starts_with(kMacroPrefix) && pattern != kMacroPrefix) {
       file.macros.push_back({pattern.substr(kMacroPrefix.size()), std::move(attributes)});
     } else {
-      file.rules.push_back(
-          {git::PathPattern(ignores_case ? absl::AsciiStrToLower(pattern) : pattern),
-           std::move(attributes)});
+      file.rules.push_back({PathPattern(ignores_case ? absl::AsciiStrToLower(pattern) : pattern),
+                            std::move(attributes)});
     }
   }
   return file;
 }
 
-}  // namespace weir::client
+}  // namespace weir::git

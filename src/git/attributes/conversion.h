@@ -5,7 +5,7 @@
 
 #include "git/object_id.h"
 
-namespace weir::client {
+namespace weir::git {
 
 enum class TextDetection {
   never,      // -text: line endings are left alone.
@@ -34,10 +34,10 @@ struct Conversion {
 bool is_encoding_supported(const std::string& encoding);
 
 // Returns the file's bytes for blob `id`, or nullopt if they equal `blob`.
-std::optional<Bytes> convert_to_file(const Conversion& conversion, const git::ObjectId& id,
+std::optional<Bytes> convert_to_file(const Conversion& conversion, const ObjectId& id,
                                      ByteView blob);
 
 // Returns the blob's bytes for a working-tree file, or nullopt if they equal `file`.
 std::optional<Bytes> convert_to_blob(const Conversion& conversion, ByteView file);
 
-}  // namespace weir::client
+}  // namespace weir::git

@@ -1,4 +1,4 @@
-#include "client/workspace/attributes/conversion.h"
+#include "git/attributes/conversion.h"
 
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/match.h>
@@ -8,7 +8,7 @@
 #include <algorithm>
 #include <array>
 
-namespace weir::client {
+namespace weir::git {
 namespace {
 
 // Git's heuristic: a NUL, a carriage return without a line feed, or more than one control character
@@ -151,7 +151,7 @@ bool is_encoding_supported(const std::string& encoding) {
   return encode_text("a", encoding).has_value();
 }
 
-std::optional<Bytes> convert_to_file(const Conversion& conversion, const git::ObjectId& id,
+std::optional<Bytes> convert_to_file(const Conversion& conversion, const ObjectId& id,
                                      ByteView blob) {
   Pipeline pipeline(blob);
   if (conversion.expands_ident) {
@@ -180,4 +180,4 @@ std::optional<Bytes> convert_to_blob(const Conversion& conversion, ByteView file
   return pipeline.take_output();
 }
 
-}  // namespace weir::client
+}  // namespace weir::git

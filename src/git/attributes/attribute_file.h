@@ -7,7 +7,7 @@
 
 #include "git/patterns.h"
 
-namespace weir::client {
+namespace weir::git {
 
 struct Attribute {
   enum class State : uint8_t { unspecified, set, unset, has_value };
@@ -19,7 +19,7 @@ struct Attribute {
 
 struct AttributeFile {
   struct Rule {
-    git::PathPattern pattern;
+    PathPattern pattern;
     std::vector<Attribute> attributes;
   };
   struct Macro {
@@ -35,4 +35,4 @@ struct AttributeFile {
   static AttributeFile parse(std::string_view text, bool ignores_case);
 };
 
-}  // namespace weir::client
+}  // namespace weir::git
