@@ -240,12 +240,15 @@ def test_follower_renews_its_token(studio, machine, daemon, git):
 
 
 def test_renewal_follows_the_groups_and_keeps_the_identity_of_a_renamed_account(studio, machine):
-    studio.run_admin("group", "create", "leads", "oidc:/Art Leads", "--read", "other")
+    group = "CN=Art Leads,OU=Groups"
+    studio.run_admin("group", "create", "leads", f"oidc:{group}", "--read", "other")
+    refusal = studio.run_admin("rule", "set", "game", "push", "release", "oidc:art", check=False)
+    assert "add it to a group" in refusal.stderr
     studio.run_admin("rule", "set", "game", "push", "release", "@leads")
     machine.log_in_and_clone()
     push = ("push", "-q", "origin", "HEAD:refs/heads/release")
     assert "may not write to this ref" in machine.run_git(*push, check=False).stderr
-    machine.set_account(email="renamed@example.com", groups=["art", "/Art Leads"])
+    machine.set_account(email="renamed@example.com", groups=["art", group])
     machine.revoke_token()
     caller = machine.get_caller()
     assert (caller["identity"], caller["groups"]) == (machine.identity, ["artists", "leads"])

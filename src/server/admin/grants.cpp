@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "replication/model/repositories.h"
+#include "replication/model/users.h"
 #include "server/http/json_body.h"
 #include "util/text.h"
 
@@ -61,8 +62,10 @@ std::vector<replication::Grant> parse_grants(replication::Replica& replica,
 
 void check_member_identity(const replication::State& state, std::string_view identity) {
   const bool is_group = identity.starts_with('@');
-  if ((is_group || identity.find(',') != std::string_view::npos) &&
-      std::ranges::count(list_tokens(state), identity, &replication::Token::identity) == 0) {
+  // A directory may name a group by its distinguished name, which has commas.
+  const bool is_one_provider_group = identity.rfind(replication::kProviderGroupPrefix) == 0;
+  const bool is_list = identity.find(',') != std::string_view::npos && !is_one_provider_group;
+  if ((is_group || is_list) && list_token_ids(state, identity).empty()) {
     throw Error(ErrorCode::invalid_input, "no token has the identity {}: {}", quote_text(identity),
                 is_group ? "a group cannot be a member of a group"
                          : "separate identities by spaces, not by commas");

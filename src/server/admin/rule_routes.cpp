@@ -7,6 +7,7 @@
 #include "replication/model/protection.h"
 #include "replication/model/refs.h"
 #include "replication/model/rules.h"
+#include "replication/model/users.h"
 #include "server/admin/grants.h"
 #include "server/http/json_body.h"
 #include "util/text.h"
@@ -72,6 +73,11 @@ void change_rule(bool is_removal, Replica& replica, net::Request& request,
   command.change.set_is_removal(is_removal);
   const replication::RepositoryId id = command.change.repository_id();
   for (const std::string& member : command.change.rule().members()) {
+    if (member.starts_with(replication::kProviderGroupPrefix)) {
+      throw Error(ErrorCode::invalid_input,
+                  "a rule cannot name {}; add it to a group, and name that as @GROUP",
+                  quote_text(member));
+    }
     if (!member.starts_with('@')) {
       check_member_identity(*replica.get_state(), member);
     }
