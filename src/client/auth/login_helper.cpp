@@ -48,7 +48,7 @@ std::string format_login_helper(const std::string& origin) {
 void add_login_helper(const std::string& url, const std::vector<std::string>& node_urls,
                       GitCommand& command) {
   const std::string origin = net::Url::parse(url).get_origin();
-  if (std::ranges::count(list_login_origins(), origin) > 0) {
+  if (has_login(origin)) {
     for (const std::string& node_url : node_urls) {
       replace_credential_helpers(net::Url::parse(node_url), format_login_helper(origin), command);
     }

@@ -2,6 +2,8 @@
 
 #include "net/http.h"
 #include "platform/environment.h"
+#include "platform/file_status.h"
+#include "platform/file_system.h"
 #include "util/retry.h"
 #include "util/text.h"
 
@@ -9,7 +11,6 @@ namespace weir::client {
 namespace {
 
 constexpr char kLoginExtension[] = ".login";
-constexpr Permissions kPrivatePermissions = 0600;
 constexpr std::chrono::minutes kLockTimeout{2};
 constexpr Milliseconds kLockPollInterval{20};
 
@@ -23,11 +24,13 @@ Path get_login_path(const std::string& origin, const char* extension = kLoginExt
 
 }  // namespace
 
+bool has_login(const std::string& origin) {
+  return try_get_file_status(get_login_path(origin)).has_value();
+}
+
 std::optional<proto::StoredLogin> read_login(const std::string& origin) {
   const Path path = get_login_path(origin);
-  // A service's user may have no home directory, or one that it cannot search.
-  std::error_code ignored;
-  const auto content = exists(path, ignored) ? read_file_if_exists(path) : std::nullopt;
+  const auto content = has_login(origin) ? read_file_if_exists(path) : std::nullopt;
   if (!content) {
     return std::nullopt;
   }
@@ -41,10 +44,9 @@ std::optional<proto::StoredLogin> read_login(const std::string& origin) {
 
 std::vector<std::string> list_login_origins() {
   std::vector<std::string> origins;
-  std::error_code ignored;
-  for (const auto& entry : std::filesystem::directory_iterator(get_login_directory(), ignored)) {
-    if (entry.path().extension() == kLoginExtension) {
-      origins.push_back(net::decode_url_component(entry.path().stem().string()));
+  for (const Path& path : list_directory(get_login_directory())) {
+    if (path.extension() == kLoginExtension) {
+      origins.push_back(net::decode_url_component(path.stem().string()));
     }
   }
   return origins;
@@ -76,7 +78,7 @@ void LoginWriter::write_login(const proto::StoredLogin& login) const {
 }
 
 void LoginWriter::remove_login() const {
-  std::filesystem::remove(path_);
+  remove_file(path_);
   sync_directory(path_.parent_path());
 }
 

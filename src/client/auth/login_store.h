@@ -10,6 +10,8 @@
 
 namespace weir::client {
 
+// False also for a service's user that has no home directory, or cannot search it.
+bool has_login(const std::string& origin);
 // Throws unauthenticated if the file is damaged.
 std::optional<proto::StoredLogin> read_login(const std::string& origin);
 std::vector<std::string> list_login_origins();

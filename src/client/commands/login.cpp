@@ -101,7 +101,7 @@ void store_login(const proto::StoredLogin& login, Progress& progress) {
 std::string log_out(const std::string& url, Progress& progress) {
   std::string origin = net::Url::parse(url).get_origin();
   const LoginWriter writer = LoginWriter::open(origin);
-  if (std::ranges::count(list_login_origins(), origin) == 0) {
+  if (!has_login(origin)) {
     throw Error(ErrorCode::not_found, "you are not signed in to {}", origin);
   }
   std::optional<proto::StoredLogin> login;
