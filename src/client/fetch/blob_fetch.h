@@ -52,7 +52,7 @@ class BlobConsumer {
                                             Bytes& /*buffer*/) {
     return std::nullopt;
   }
-  // Follows each call of read_base() for a downloaded delta, on its thread, once that is done with.
+  // Ends the use of this thread's last result of read_base() for a downloaded delta, if any.
   virtual void release_base() {}
   // Called instead of consume() for a blob that `delta` built from the result of read_base().
   virtual void consume_delta(size_t index, ByteView content, ByteView /*delta*/) {

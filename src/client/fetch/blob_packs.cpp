@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "git/delta.h"
+#include "platform/mapped_pages.h"
 
 namespace weir::client {
 namespace {
@@ -16,6 +17,8 @@ constexpr uint64_t kMinTargetPackBytes = 32 * kMebibyte;
 constexpr uint64_t kMaxTargetPackBytes = 512 * kMebibyte;
 constexpr uint64_t kMaxPackBytes = 2 * kMaxTargetPackBytes;
 constexpr uint64_t kMinDroppedPackBytes = 4 * kMebibyte;
+// The bases that are copied are read once, so their pages are released after this many bytes.
+constexpr uint64_t kMaxResidentSourceBytes = 32 * kMebibyte;
 // The entry count of a pack assumes only this fraction of the delta bases that are estimated for
 // the remaining blobs.
 constexpr double kReliableBaseFraction = 0.8;
@@ -114,6 +117,12 @@ std::unique_ptr<PackWriter> BlobPacks::append_to_pack(EntryRun& run) {
                            std::span(run.entries).first(count));
   written_bytes_ += run.get_offset(count);
   written_entry_count_ += count;
+  if (written_bytes_ - released_bytes_ >= kMaxResidentSourceBytes) {
+    released_bytes_ = written_bytes_;
+    for (const PackPointer& pack : source_packs_) {
+      release_mapped_pages(pack->get_pack_file());
+    }
+  }
   for (size_t index = 0; index < count; ++index) {
     written_blob_count_ += is_delta(index + 1) ? 0 : 1;
   }

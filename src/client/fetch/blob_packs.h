@@ -85,6 +85,7 @@ class BlobPacks {
   std::unique_ptr<PackWriter> blob_writer_;       // Created on demand.
   std::optional<uint32_t> declared_entry_count_;  // Of `blob_writer_`.
   uint64_t written_bytes_ = 0;
+  uint64_t released_bytes_ = 0;  // `written_bytes_` when the source packs were last released.
   uint64_t written_entry_count_ = 0;
   uint64_t written_blob_count_ = 0;  // Without the copied bases.
   std::optional<PackWriter> history_writer_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "client/fetch/workers.h"
+#include "platform/mapped_pages.h"
 
 namespace weir::client {
 namespace {
@@ -10,10 +11,16 @@ namespace {
 // Enough to hide round trips on few cores. Past the maximum, file creation no longer scales.
 constexpr size_t kMinThreadCount = 8;
 constexpr size_t kMaxThreadCount = 16;
+// A transfer that stages its blobs only copies bytes, so near nodes need few connections.
+constexpr size_t kMinStagingThreadCount = 4;
+constexpr Milliseconds kMaxStagingRoundTripTime{5};
 // Consecutive blobs are mostly files of one directory.
 constexpr size_t kStagedBlobsPerTask = 64;
 // A thread waits for the disk if the old files are not cached.
 constexpr size_t kDeliveryThreadsPerCore = 2;
+// A thread's buffers grow to four times its largest blob, so few threads deliver the long blobs.
+constexpr uint64_t kMinLongBlobBytes = 512 * kKibibyte;
+constexpr size_t kMaxLongBlobThreadCount = 6;
 
 }  // namespace
 
@@ -40,10 +47,13 @@ BlobTransfer::BlobTransfer(FetchContext& context, const ObjectStore* store,
 void BlobTransfer::run_downloads(const FetchContext& context, size_t count,
                                  absl::FunctionRef<void(size_t index, Buffers& buffers)> download) {
   const std::vector<RequestedBlobs::LargeBlob> large_blobs = requested_.take_large_blobs();
-  // One thread receives at a time. More than one for each core would only add their buffers.
-  const size_t thread_count = context.remote.uses_one_connection()
-                                  ? std::min(thread_count_, large_blobs.size() + get_core_count())
-                                  : thread_count_;
+  size_t thread_count = thread_count_;
+  if (context.remote.uses_one_connection()) {
+    // One thread receives at a time. More than one for each core would only add their buffers.
+    thread_count = std::min(thread_count, large_blobs.size() + get_core_count());
+  } else if (is_staging_ && context.remote.get_round_trip_time() <= kMaxStagingRoundTripTime) {
+    thread_count = std::min(thread_count, std::max(kMinStagingThreadCount, get_core_count()));
+  }
   run_on_workers<Buffers>(large_blobs.size() + count, thread_count,
                           [&](size_t task, Buffers& buffers) {
                             if (task < large_blobs.size()) {
@@ -66,7 +76,7 @@ void BlobTransfer::receive_piece(ByteView records, Buffers& buffers, const Piece
     if (is_complete ? !is_staging_ : !options.is_chained) {
       return false;
     }
-    spool_->add_entry(entry, buffers.batch);
+    spool_->add_entry(entry, options.file, buffers.batch);
     if (options.is_chained) {
       has_chained_entries_ = true;
     } else {
@@ -76,6 +86,9 @@ void BlobTransfer::receive_piece(ByteView records, Buffers& buffers, const Piece
   };
   receiver_.receive(records, buffers, try_defer);
   spool_->flush_batch(buffers.batch);
+  if (options.file) {
+    release_mapped_pages(options.file->get_data());
+  }
   for (const size_t index : staged_indexes) {
     if (!try_stage_blob(index, buffers.base)) {
       requested_.reject_delta(index);
@@ -160,15 +173,26 @@ bool BlobTransfer::try_stage_blob(size_t index, Bytes& buffer) {
 }
 
 void BlobTransfer::deliver_staged_blobs() {
-  std::vector<size_t> indexes;
+  std::vector<size_t> long_indexes;
+  std::vector<size_t> short_indexes;
   for (size_t index = 0; index < staged_chains_.size(); ++index) {
-    if (!staged_chains_[index].empty()) {
-      indexes.push_back(index);
+    if (const EntrySpool::Chain& chain = staged_chains_[index]; !chain.empty()) {
+      const bool is_long =
+          std::max(chain.front()->content_size, chain.back()->base_size) >= kMinLongBlobBytes;
+      (is_long ? long_indexes : short_indexes).push_back(index);
     }
   }
+  deliver_chains(long_indexes, /*blobs_per_task=*/1,
+                 std::min(kMaxLongBlobThreadCount, get_core_count()));
+  deliver_chains(short_indexes, kStagedBlobsPerTask, kDeliveryThreadsPerCore * get_core_count());
+  reset_spool();
+}
+
+void BlobTransfer::deliver_chains(std::span<const size_t> indexes, size_t blobs_per_task,
+                                  size_t thread_count) {
   const auto deliver_task = [&](size_t task, RecordReceiver::Buffers& buffers) {
-    const std::span rest = std::span(indexes).subspan(task * kStagedBlobsPerTask);
-    for (const size_t index : rest.first(std::min(rest.size(), kStagedBlobsPerTask))) {
+    const std::span rest = indexes.subspan(task * blobs_per_task);
+    for (const size_t index : rest.first(std::min(rest.size(), blobs_per_task))) {
       const EntrySpool::Chain& chain = staged_chains_[index];
       const auto read_entry = [&](size_t depth) {
         return spool_->read_entry(*chain[depth], buffers.message);
@@ -178,10 +202,8 @@ void BlobTransfer::deliver_staged_blobs() {
     }
     receiver_.flush_run(buffers);
   };
-  run_on_workers<RecordReceiver::Buffers>(
-      (indexes.size() + kStagedBlobsPerTask - 1) / kStagedBlobsPerTask,
-      std::min(thread_count_, kDeliveryThreadsPerCore * get_core_count()), deliver_task);
-  reset_spool();
+  run_on_workers<RecordReceiver::Buffers>((indexes.size() + blobs_per_task - 1) / blobs_per_task,
+                                          std::min(thread_count_, thread_count), deliver_task);
 }
 
 void BlobTransfer::reset_spool() {

@@ -9,6 +9,8 @@ namespace weir::client {
 struct PieceOptions {
   // Whether the base of a delta may be in another piece of the same source, requested or not.
   bool is_chained = false;
+  // The file in whose data the records lie, if any. The spool then does not copy its entries.
+  std::shared_ptr<const MappedFile> file;
 };
 
 // One fetch of blobs, as its sources see it. It delivers each blob once, verifies and stores it,
@@ -32,6 +34,7 @@ class BlobTransfer {
   TransferProgress& get_progress() const { return progress_; }
   RequestedBlobs& get_blobs() { return requested_; }
   size_t get_thread_count() const { return thread_count_; }
+  bool is_staging() const { return is_staging_; }
   bool allows_deltas() const { return read_base_ != nullptr; }
 
   // Calls `download` in parallel for each index below `count`. The large blobs that are known by
@@ -64,6 +67,7 @@ class BlobTransfer {
   bool has_base(size_t index, const EntrySpool::Item& item, Bytes& buffer) const;
   bool try_stage_blob(size_t index, Bytes& buffer);
   void deliver_staged_blobs();
+  void deliver_chains(std::span<const size_t> indexes, size_t blobs_per_task, size_t thread_count);
   void reset_spool();
 
   FetchContext& context_;

@@ -5,6 +5,7 @@
 #include "client/fetch/verification.h"
 #include "git/delta.h"
 #include "git/pack_format.h"
+#include "platform/mapped_pages.h"
 #include "wire/protocol.h"
 
 namespace weir::client {
@@ -14,6 +15,9 @@ namespace {
 constexpr size_t kMaxSearchStepCount = 128;
 // Small enough that a batch is still in the core's cache when it is written.
 constexpr size_t kSpoolBatchBytes = 128 * kKibibyte;
+// Linux allows a process 65,530 mappings by default.
+constexpr size_t kMaxMappedPieceCount = 32'768;
+constexpr uint64_t kMaxResidentPieceBytes = 16 * kMebibyte;
 
 git::DeltaSizes read_sizes(const ReceivedEntry& entry, std::optional<git::Inflater>& inflater) {
   if (entry.is_bare_delta) {
@@ -35,7 +39,8 @@ git::DeltaSizes read_sizes(const ReceivedEntry& entry, std::optional<git::Inflat
 
 }  // namespace
 
-void EntrySpool::add_entry(const ReceivedEntry& entry, Batch& batch) {
+void EntrySpool::add_entry(const ReceivedEntry& entry,
+                           const std::shared_ptr<const MappedFile>& piece, Batch& batch) {
   const git::DeltaSizes sizes = parse_received([&] { return read_sizes(entry, batch.inflater); });
   if (sizes.result_size > wire::kMaxResponseBytes) {
     throw Error(ErrorCode::corruption, "the entry of object {} declares {} bytes; the limit is {}",
@@ -47,6 +52,13 @@ void EntrySpool::add_entry(const ReceivedEntry& entry, Batch& batch) {
             .byte_count = static_cast<uint32_t>(entry.bytes.size()),
             .base_size = sizes.base_size,
             .content_size = sizes.result_size};
+  // A bare delta has been inflated from its group.
+  if (piece && !entry.is_bare_delta && try_keep_piece(piece)) {
+    item.data = entry.bytes.data();
+    item.piece = piece.get();
+    batch.items.push_back(item);
+    return;
+  }
   if (entry.bytes.size() >= kSpoolBatchBytes) {
     add_items(entry.bytes, {&item, 1});
     return;
@@ -67,13 +79,33 @@ void EntrySpool::flush_batch(Batch& batch) {
   batch.items.clear();
 }
 
+bool EntrySpool::try_keep_piece(const std::shared_ptr<const MappedFile>& piece) {
+  const std::scoped_lock lock(mutex_);
+  if (pieces_.size() < kMaxMappedPieceCount) {
+    pieces_.insert(piece);
+  }
+  return pieces_.contains(piece);
+}
+
+void EntrySpool::count_mapped_read(const Item& item) const {
+  const std::scoped_lock lock(mutex_);
+  mapped_read_bytes_ += item.byte_count;
+  if (mapped_read_bytes_ > kMaxResidentPieceBytes) {
+    for (const MappedFile* piece : std::exchange(read_pieces_, {})) {
+      release_mapped_pages(piece->get_data());
+    }
+    mapped_read_bytes_ = item.byte_count;
+  }
+  read_pieces_.insert(item.piece);
+}
+
 void EntrySpool::add_items(ByteView bytes, std::span<const Item> items) {
   std::unique_lock lock(mutex_);
-  const Bytes* memory = nullptr;
+  const char* data = nullptr;
   uint64_t offset = 0;
   if (!directory_ || memory_bytes_ + bytes.size() <= max_memory_bytes_) {
     memory_bytes_ += bytes.size();
-    memory = &memory_.emplace_back(bytes);
+    data = memory_.emplace_back(bytes).data();
   } else {
     if (!file_) {
       file_.emplace(*directory_);
@@ -85,8 +117,10 @@ void EntrySpool::add_items(ByteView bytes, std::span<const Item> items) {
   }
   for (const Item& added_item : items) {
     Item& item = items_.emplace_back(added_item);
-    item.offset += offset;
-    item.memory = memory;
+    if (item.piece == nullptr) {
+      item.offset += offset;
+      item.data = data;
+    }
     item.next_with_same_id = std::exchange(newest_items_[item.id], &item);
   }
 }
@@ -122,8 +156,11 @@ bool EntrySpool::try_extend_chain(const git::ObjectId& id, BasePredicate has_bas
 
 ReceivedEntry EntrySpool::read_entry(const Item& item, Bytes& buffer) const {
   ReceivedEntry entry{.id = item.id, .base_id = item.base_id, .is_bare_delta = item.is_bare_delta};
-  if (item.memory != nullptr) {
-    entry.bytes = ByteView(*item.memory).substr(item.offset, item.byte_count);
+  if (item.piece != nullptr) {
+    count_mapped_read(item);
+  }
+  if (item.data != nullptr) {
+    entry.bytes = {item.data + item.offset, item.byte_count};
     return entry;
   }
   buffer.resize(std::max<size_t>(buffer.size(), item.byte_count));

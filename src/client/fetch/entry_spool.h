@@ -3,6 +3,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
@@ -15,8 +16,8 @@
 
 namespace weir::client {
 
-// The first entries stay in memory, and the others go to a temporary file that is never synced.
-// Thread-safe.
+// An entry of a stored piece stays where it is. Of the others, the first stay in memory, and the
+// rest go to a temporary file that is never synced. Thread-safe.
 class EntrySpool {
  public:
   static constexpr uint64_t kDefaultMemoryBytes = 16 * kMebibyte;
@@ -26,10 +27,11 @@ class EntrySpool {
     std::optional<git::ObjectId> base_id;
     bool is_bare_delta = false;
     uint32_t byte_count = 0;
-    uint64_t base_size = 0;         // As the delta declares it.
-    uint64_t content_size = 0;      // As the entry declares it.
-    uint64_t offset = 0;            // In `memory`, or else in the file.
-    const Bytes* memory = nullptr;  // Null if the entry is in the file.
+    uint64_t base_size = 0;             // As the delta declares it.
+    uint64_t content_size = 0;          // As the entry declares it.
+    uint64_t offset = 0;                // From `data`, or else in the spool's file.
+    const char* data = nullptr;         // Null if the entry is in the spool's file.
+    const MappedFile* piece = nullptr;  // Set if `data` is that of a stored piece.
     const Item* next_with_same_id = nullptr;
   };
 
@@ -49,9 +51,10 @@ class EntrySpool {
   explicit EntrySpool(std::optional<Path> directory, uint64_t memory_bytes = kDefaultMemoryBytes)
       : directory_(std::move(directory)), max_memory_bytes_(memory_bytes) {}
 
-  // Copies `entry`, which may stay in `batch` until flush_batch(). Throws corruption if its sizes
-  // are malformed or exceed the limit of a response.
-  void add_entry(const ReceivedEntry& entry, Batch& batch);
+  // `entry` may stay in `batch` until flush_batch(). `piece` is null, or the file that `entry` was
+  // read from. Throws corruption if its sizes are malformed or exceed the limit of a response.
+  void add_entry(const ReceivedEntry& entry, const std::shared_ptr<const MappedFile>& piece,
+                 Batch& batch);
   void flush_batch(Batch& batch);
 
   // Returns entries that build `id` from a whole entry, or from a base that `has_base` accepts. The
@@ -61,7 +64,10 @@ class EntrySpool {
   ReceivedEntry read_entry(const Item& item, Bytes& buffer) const;
 
  private:
-  // The offsets of `items` count from the start of `bytes`.
+  bool try_keep_piece(const std::shared_ptr<const MappedFile>& piece);
+  // Bounds the resident pages of the pieces.
+  void count_mapped_read(const Item& item) const;
+  // The offsets of the `items` that have no piece count from the start of `bytes`.
   void add_items(ByteView bytes, std::span<const Item> items);
   // Requires `mutex_`. It examines at most `remaining_step_count` items.
   bool try_extend_chain(const git::ObjectId& id, BasePredicate has_base, Chain& chain,
@@ -77,6 +83,10 @@ class EntrySpool {
   uint64_t memory_bytes_ = 0;
   mutable std::optional<StagedFile> file_;  // Set before the first item that it holds is visible.
   uint64_t file_bytes_ = 0;
+  absl::flat_hash_set<std::shared_ptr<const MappedFile>> pieces_;
+  // Since their pages were last released.
+  mutable absl::flat_hash_set<const MappedFile*> read_pieces_;
+  mutable uint64_t mapped_read_bytes_ = 0;
 };
 
 }  // namespace weir::client

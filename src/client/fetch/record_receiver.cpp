@@ -12,7 +12,7 @@ namespace {
 
 // Small enough that a run is still in the core's cache when it is written.
 constexpr size_t kRunTargetBytes = 256 * kKibibyte;
-constexpr size_t kMessageReservedBytes = 8 * kMebibyte;
+constexpr size_t kReservedBufferBytes = 8 * kMebibyte;
 
 // Inflates the entry at the start of `data` into `buffer`, which only grows. Returns the inflated
 // bytes and the entry's length.
@@ -59,7 +59,9 @@ void append_compressed_blob(EntryRun& run, const git::ObjectId& id, ByteView con
 
 // Growing a buffer would fault in each page twice, and unused capacity costs only address space.
 RecordReceiver::Buffers::Buffers() {
-  message.reserve(kMessageReservedBytes);
+  for (Bytes* buffer : {&message, &inflated, &base, &result}) {
+    buffer->reserve(kReservedBufferBytes);
+  }
   run.data.reserve(4 * kRunTargetBytes);
 }
 
@@ -222,9 +224,12 @@ void RecordReceiver::receive_delta(size_t index, const Delta& delta, Buffers& bu
   };
   const bool uses_consumer_base =
       try_apply([&] { return read_consumer_base(index, base_id, buffers.base); });
-  if (!uses_consumer_base && !try_apply([&] { return read_stored_base(base_id, buffers.base); })) {
-    requested_.reject_delta(index);
-    return;
+  if (!uses_consumer_base) {
+    consumer_.release_base();
+    if (!try_apply([&] { return read_stored_base(base_id, buffers.base); })) {
+      requested_.reject_delta(index);
+      return;
+    }
   }
   if (!requested_.try_resolve(index)) {
     return;

@@ -85,7 +85,7 @@ void ChunkCollector::collect_batch(size_t begin, size_t end, Batch& batch) const
       batch.encoded.clear();
     }
   }
-  download_absent(slots, batch.response);
+  const std::shared_ptr<const MappedFile> piece_file = download_absent(slots, batch.response);
   if (shortcuts_.omits_encoded) {
     return;
   }
@@ -111,7 +111,7 @@ void ChunkCollector::find_locally(size_t index, Slot& slot, Bytes& encoded) cons
     encoded.resize(start);
     return false;
   };
-  const auto& [partial, stored, previous, adds_to_stored] = sources_;
+  const auto& [partial, stored, previous, adds_to_stored, stores_pieces] = sources_;
   if (try_accept(partial != nullptr && partial->try_read(index, encoded)) ||
       try_accept(stored != nullptr && stored->try_read_chunk(slot.id, encoded))) {
     return;
@@ -124,7 +124,8 @@ void ChunkCollector::find_locally(size_t index, Slot& slot, Bytes& encoded) cons
   }
 }
 
-void ChunkCollector::download_absent(std::span<Slot> slots, Bytes& response) const {
+std::shared_ptr<const MappedFile> ChunkCollector::download_absent(std::span<Slot> slots,
+                                                                  Bytes& response) const {
   wire::IdList list{slots.front().id.get_algorithm()};
   std::vector<Slot*> absent_slots;
   uint64_t absent_bytes = 0;
@@ -136,32 +137,39 @@ void ChunkCollector::download_absent(std::span<Slot> slots, Bytes& response) con
     }
   }
   if (absent_slots.empty()) {
-    return;
+    return nullptr;
   }
   const Bytes body = list.encode();
   const RemoteRequest request{.endpoint = std::string(wire::kChunksEndpoint),
                               .body = body,
                               .affinity = compute_checksum(body)};
-  context_.download(
-      request, /*is_shared=*/absent_bytes >= kMinSharedBytes, response, [&](ByteView bytes) {
-        Decoder decoder(bytes, "chunk stream", ErrorCode::corruption);
-        decoder.expect_version(wire::kChunkStreamHeader.front());
-        for (Slot* slot : absent_slots) {
-          slot->encoded_size = wire::ChunkHeader::decode(decoder).encoded_size;
-          slot->downloaded = decoder.read_raw(slot->encoded_size);
-          if (!git::try_decode_chunk(slot->downloaded, slot->content) ||
-              !(shortcuts_.trusts_downloads || slot->is_intact())) {
-            throw Error(ErrorCode::corruption,
-                        "the bytes received for chunk {} do not match its id", slot->id);
-          }
-        }
-        progress_.add_received(TransferPhase::blobs, 0, bytes.size());
-      });
+  std::shared_ptr<const MappedFile> piece_file;
+  const auto accept = [&](const PieceView& piece) {
+    piece_file = piece.file;
+    Decoder decoder(piece.content, "chunk stream", ErrorCode::corruption);
+    decoder.expect_version(wire::kChunkStreamHeader.front());
+    for (Slot* slot : absent_slots) {
+      slot->encoded_size = wire::ChunkHeader::decode(decoder).encoded_size;
+      slot->downloaded = decoder.read_raw(slot->encoded_size);
+      if (!git::try_decode_chunk(slot->downloaded, slot->content) ||
+          !(shortcuts_.trusts_downloads || slot->is_intact())) {
+        throw Error(ErrorCode::corruption, "the bytes received for chunk {} do not match its id",
+                    slot->id);
+      }
+    }
+    progress_.add_received(TransferPhase::blobs, 0, piece.content.size());
+  };
+  if (absent_bytes >= kMinSharedBytes) {
+    context_.download_piece(request, sources_.stores_pieces, response, accept);
+  } else {
+    context_.remote.download(request, response, [&](ByteView bytes) { accept({bytes}); });
+  }
   if (sources_.adds_to_stored && sources_.stored != nullptr) {
     for (const Slot* slot : absent_slots) {
       sources_.stored->add_chunk(slot->id, slot->downloaded);
     }
   }
+  return piece_file;
 }
 
 }  // namespace weir::client

@@ -31,6 +31,7 @@ struct LocalChunkSources {
   StoredChunks* stored = nullptr;
   const PreviousVersion* previous = nullptr;
   bool adds_to_stored = false;  // Whether `stored` gets the downloaded chunks.
+  bool stores_pieces = false;   // Whether the host store gets whole responses instead.
 };
 
 // The work that a caller can do without.
@@ -67,7 +68,8 @@ class ChunkCollector {
 
   // Appends the encoded chunk to `encoded` if a local file has it.
   void find_locally(size_t index, Slot& slot, Bytes& encoded) const;
-  void download_absent(std::span<Slot> slots, Bytes& response) const;
+  // The slots then point into the result, or into `response`.
+  std::shared_ptr<const MappedFile> download_absent(std::span<Slot> slots, Bytes& response) const;
 
   FetchContext& context_;
   const git::Manifest& manifest_;

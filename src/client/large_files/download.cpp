@@ -156,7 +156,8 @@ bool LargeBlobDownloader::download_chunks(const LargeBlobRequest& request,
                                  {.partial = partial ? &*partial : nullptr,
                                   .stored = stored,
                                   .previous = previous ? &*previous : nullptr,
-                                  .adds_to_stored = !pack},
+                                  .adds_to_stored = !pack && context_.keeps_copies(),
+                                  .stores_pieces = !pack && !context_.keeps_copies()},
                                  progress_, shortcuts);
   const std::vector<size_t> boundaries = find_batch_boundaries(manifest);
   std::vector<uint32_t> encoded_sizes;

@@ -26,7 +26,7 @@ struct LargeBlobRequest {
 class LargeBlobDownloader {
  public:
   // The arguments must outlive it. With a null `store`, blobs are verified and streamed, and
-  // only the host store keeps their chunks.
+  // only the host store keeps what was downloaded.
   LargeBlobDownloader(FetchContext& context, const ObjectStore* store, TransferProgress& progress);
 
   // Chunks come from an interrupted earlier download, the host store, the base's file, or else from

@@ -1,6 +1,47 @@
 #include "client/sources/fetch_context.h"
 
+#include "client/host_store/host_store.h"
+
 namespace weir::client {
+namespace {
+
+// The other workspaces of a machine have started the same sync by then.
+constexpr std::chrono::seconds kUnusedPieceLifetime = std::chrono::minutes(10);
+
+void download_through_host_store(Remote& remote, HostStore& host_store,
+                                 const RemoteRequest& request, bool stores_piece, Bytes& buffer,
+                                 absl::FunctionRef<void(const PieceView&)> accept) {
+  const Bytes key = fmt::format("{}\n{}", request.endpoint, request.body.value_or(""));
+  StoredPieces pieces(host_store.get_directory());
+  std::optional<File> lock = stores_piece ? host_store.get_locks().lock_key(key) : std::nullopt;
+  const auto accept_or_remove = [&](const PieceView& piece) {
+    lock.reset();
+    try {
+      accept(piece);
+    } catch (const Error& error) {
+      if (error.get_code() == ErrorCode::corruption) {
+        pieces.remove_piece(key);
+      }
+      throw;
+    }
+  };
+  if (const std::optional<PieceView> piece = pieces.open_piece(key)) {
+    try {
+      accept_or_remove(*piece);
+      return;
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::corruption) {
+        throw;
+      }
+    }
+  }
+  remote.download(request, buffer, [&](ByteView content) {
+    const auto stored = stores_piece ? pieces.add_piece(key, content) : std::nullopt;
+    accept_or_remove(stored.value_or(PieceView{content}));
+  });
+}
+
+}  // namespace
 
 FetchContext FetchContext::with_stop_token(std::stop_token stop_token) const {
   return {remote.with_stop_token(std::move(stop_token)), host_store, peers};
@@ -18,8 +59,22 @@ FetchContext FetchContext::for_transfer(bool is_small) const {
 void FetchContext::download(const RemoteRequest& request, bool is_shared, Bytes& buffer,
                             absl::FunctionRef<void(ByteView)> accept) {
   PieceSource* source = is_shared ? find_peers() : nullptr;
-  if (source == nullptr || !source->try_download(remote, request, buffer, accept)) {
+  const auto accept_copy = [&](const PieceView& piece) { accept(buffer.assign(piece.content)); };
+  if (source == nullptr || !source->try_download(remote, request, accept_copy)) {
     remote.download(request, buffer, accept);
+  }
+}
+
+void FetchContext::download_piece(const RemoteRequest& request, bool stores_piece, Bytes& buffer,
+                                  absl::FunctionRef<void(const PieceView&)> accept) {
+  PieceSource* source = find_peers();
+  if (source != nullptr && source->try_download(remote, request, accept)) {
+    return;
+  }
+  if (host_store) {
+    download_through_host_store(remote, *host_store, request, stores_piece, buffer, accept);
+  } else {
+    remote.download(request, buffer, [&](ByteView content) { accept({content}); });
   }
 }
 
@@ -31,6 +86,17 @@ std::unique_ptr<Prefetch> FetchContext::prefetch(std::vector<RemoteRequest> requ
 std::optional<uint64_t> FetchContext::find_tracker_affinity() const {
   PieceSource* source = find_peers();
   return source == nullptr ? std::nullopt : source->find_tracker_affinity();
+}
+
+bool FetchContext::keeps_copies() const {
+  return host_store && host_store->get_directory().get_options().keeps_copies;
+}
+
+void FetchContext::remove_unused_pieces() const {
+  if (host_store && !keeps_copies()) {
+    StoredPieces(host_store->get_directory())
+        .remove_pieces_before(get_unix_time() - kUnusedPieceLifetime.count());
+  }
 }
 
 PieceSource* FetchContext::find_peers() const {

@@ -21,11 +21,21 @@ struct FetchContext {
   // never changes, so other hosts are asked first.
   void download(const RemoteRequest& request, bool is_shared, Bytes& buffer,
                 absl::FunctionRef<void(ByteView)> accept);
+  // The same for a shared request, but `accept` gets the response in its file if it has one, and
+  // `buffer` is only scratch space. If `stores_piece`, a node's response is kept in the host store,
+  // and the workspaces that need it at once download it once.
+  void download_piece(const RemoteRequest& request, bool stores_piece, Bytes& buffer,
+                      absl::FunctionRef<void(const PieceView&)> accept);
   // Announces shared requests, which download() should then get in about this order. Returns null
   // unless hosts serve each other here.
   [[nodiscard]] std::unique_ptr<Prefetch> prefetch(std::vector<RemoteRequest> requests) const;
   // Returns the affinity of this site's tracker, or nullopt unless hosts serve each other here.
   std::optional<uint64_t> find_tracker_affinity() const;
+
+  // Whether the host store keeps what costs a second write (StoreOptions::keeps_copies).
+  bool keeps_copies() const;
+  // Unless it does, removes the pieces that no workspace has used for some minutes.
+  void remove_unused_pieces() const;
 
   // Returns null unless `peers` is enabled.
   PieceSource* find_peers() const;

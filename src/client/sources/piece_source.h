@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/host_store/stored_pieces.h"
 #include "client/transport/remote.h"
 
 namespace weir::client {
@@ -25,10 +26,10 @@ class PieceSource {
   virtual std::unique_ptr<Prefetch> prefetch(const Remote& remote,
                                              std::vector<RemoteRequest> requests) = 0;
 
-  // Leaves the response to `request` in `buffer`, after `accept` has returned for it. Returns false
-  // if the caller is to ask a node, also after `accept` has thrown corruption.
-  virtual bool try_download(const Remote& remote, const RemoteRequest& request, Bytes& buffer,
-                            absl::FunctionRef<void(ByteView)> accept) = 0;
+  // Calls `accept` with the stored response to `request`. Returns false if the caller is to ask a
+  // node, also after `accept` has thrown corruption.
+  virtual bool try_download(const Remote& remote, const RemoteRequest& request,
+                            absl::FunctionRef<void(const PieceView&)> accept) = 0;
 
   // From other hosts.
   virtual uint64_t get_received_bytes() const = 0;

@@ -47,14 +47,15 @@ class Swarm final : public PieceSource {
     return handle;
   }
 
-  bool try_download(const Remote& remote, const RemoteRequest& request, Bytes& buffer,
-                    absl::FunctionRef<void(ByteView)> accept) override {
+  bool try_download(const Remote& remote, const RemoteRequest& request,
+                    absl::FunctionRef<void(const PieceView&)> accept) override {
     const std::optional<Path> path = get_piece_file(remote, request);
-    if (!path || !try_read_content(*path, buffer)) {
+    const std::optional<PieceView> piece = path ? try_map_piece(*path) : std::nullopt;
+    if (!piece) {
       return false;
     }
     try {
-      accept(buffer);
+      accept(*piece);
       return true;
     } catch (const Error& error) {
       if (error.get_code() != ErrorCode::corruption) {
@@ -149,13 +150,12 @@ class Swarm final : public PieceSource {
     }
   }
 
-  static bool try_read_content(const Path& path, Bytes& buffer) {
+  static std::optional<PieceView> try_map_piece(const Path& path) {
     try {
-      const MappedFile piece(path);
-      buffer.assign(wire::get_piece_content(piece.get_data()));
-      return true;
+      const auto file = std::make_shared<const MappedFile>(path);
+      return PieceView{wire::get_piece_content(file->get_data()), file};
     } catch (const Error&) {
-      return false;  // It has been evicted, or the daemon has ended.
+      return std::nullopt;  // It has been evicted, or the daemon has ended.
     }
   }
 

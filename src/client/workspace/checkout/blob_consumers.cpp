@@ -125,8 +125,9 @@ std::optional<ByteView> WritingConsumer::read_base(size_t index, const git::Obje
                                                    Bytes& buffer) {
   const FileChange& change = get_change(index);
   const std::optional<ByteView> content =
-      change.old_record && change.old_record->get_id() == base_id ? writer_->read_old_file(change)
-                                                                  : std::nullopt;
+      change.old_record && change.old_record->get_id() == base_id
+          ? writer_->read_old_file(change, buffer)
+          : std::nullopt;
   return content ? content : ChangeConsumer::read_base(index, base_id, buffer);
 }
 

@@ -82,7 +82,7 @@ FileWriter::FileWriter(const CheckoutContext& context, WorkingTreePlan& plan, Pr
   progress_.add_finished_files(std::ranges::count_if(plan.changes, &FileChange::is_removal), 0);
 }
 
-std::optional<ByteView> FileWriter::read_old_file(const FileChange& change) {
+std::optional<ByteView> FileWriter::read_old_file(const FileChange& change, Bytes& buffer) {
   ThreadState& state = thread_states_.local();
   const Directory* directory =
       change.disk_state == DiskState::rewritable ? enter_directory(state, change) : nullptr;
@@ -90,7 +90,7 @@ std::optional<ByteView> FileWriter::read_old_file(const FileChange& change) {
   if (!state.old_file) {
     return std::nullopt;
   }
-  state.old_content = read_file_range(*state.old_file, 0, change.disk_stat.size, state.buffer);
+  state.old_content = read_file_range(*state.old_file, 0, change.disk_stat.size, buffer);
   state.open_change = &change;
   return state.old_content;
 }

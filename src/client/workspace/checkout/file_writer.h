@@ -29,8 +29,8 @@ class FileWriter {
 
   // Returns the content of the file of `change`, if that can be overwritten in place. This thread
   // then has the file to itself until close_old_file(), and write_blob() neither opens nor reads it
-  // again. Thread-safe.
-  std::optional<ByteView> read_old_file(const FileChange& change);
+  // again. The result points into `buffer`, which must not change until then. Thread-safe.
+  std::optional<ByteView> read_old_file(const FileChange& change, Bytes& buffer);
   void close_old_file();
 
   // Writes the file of `change` now, from the verified `blob`, unless Git has to write it.
@@ -48,7 +48,6 @@ class FileWriter {
     const FileChange* open_change = nullptr;  // Set with the next two, by read_old_file().
     std::optional<File> old_file;
     ByteView old_content;
-    Bytes buffer;
   };
 
   // Returns null if a file is in the way of the directory of `change`.

@@ -339,7 +339,7 @@ TEST(EntrySpoolTest, EntriesBeyondItsMemoryGoToAFileThatEndsWithIt) {
     const Bytes content(size, 'x');
     Bytes& entry = entries[hash_blob(content)];
     git::append_object_entry(entry, git::ObjectType::blob, content, git::kNoCompression);
-    spool->add_entry({.id = hash_blob(content), .bytes = entry}, batch);
+    spool->add_entry({.id = hash_blob(content), .bytes = entry}, nullptr, batch);
     spool->flush_batch(batch);
   }
   EXPECT_EQ(list_directory(directory.get_path()).size(), 1);

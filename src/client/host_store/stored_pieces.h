@@ -1,0 +1,39 @@
+// The pieces of bundles and the batches of chunks that a workspace without a second copy has
+// downloaded. Its pass reads them where they are, and so do the other workspaces that sync at about
+// the same time.
+
+#pragma once
+
+#include <memory>
+
+#include "client/host_store/store_directory.h"
+
+namespace weir::client {
+
+struct PieceView {
+  ByteView content;
+  // Holds `content`, even once it is evicted. Null if `content` is in a buffer.
+  std::shared_ptr<const MappedFile> file;
+};
+
+// Thread-safe.
+class StoredPieces {
+ public:
+  // `directory` must outlive this object.
+  explicit StoredPieces(StoreDirectory& directory) : directory_(directory) {}
+
+  // Returns nullopt if there is no intact piece for `key`.
+  std::optional<PieceView> open_piece(ByteView key) const;
+  // Returns the stored copy, or nullopt if it cannot be written.
+  std::optional<PieceView> add_piece(ByteView key, ByteView content);
+  void remove_piece(ByteView key) const;
+  // Removes the pieces that were last used before `unix_time`. It ignores failures.
+  void remove_pieces_before(int64_t unix_time) const;
+
+ private:
+  std::optional<PieceView> map_piece(ByteView key) const;
+
+  StoreDirectory& directory_;
+};
+
+}  // namespace weir::client
