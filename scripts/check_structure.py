@@ -2,7 +2,7 @@
 """Checks that no directories of src/ include each other, and that each type name means one thing.
 
 Dependencies are compared between siblings, at every depth. The files that are directly in a
-directory count as one more sibling of its subdirectories.
+directory count as one more sibling of its subdirectories. It also runs check_portability.py.
 """
 
 import graphlib
@@ -11,6 +11,8 @@ import re
 import sys
 from collections import defaultdict
 from pathlib import Path
+
+from check_portability import check_sources
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parents[1] / "src"
 INCLUDE_PATTERN = re.compile(r'^#include "(.+)"', re.MULTILINE)
@@ -68,6 +70,7 @@ def main() -> None:
     paths = sorted(path for path in SOURCE_DIRECTORY.rglob("*") if path.suffix in (".h", ".cpp"))
     sources = {path.relative_to(SOURCE_DIRECTORY): path.read_text() for path in paths}
     messages = find_cycles(find_dependencies(sources)) + find_repeated_types(sources)
+    messages += check_sources(SOURCE_DIRECTORY)
     sys.exit("\n".join(messages) or None)
 
 

@@ -14,6 +14,10 @@ ProcessId get_process_id();
 // The path of the program `name`, such as "weir", that is installed beside the running one. Returns
 // nullopt if the system does not tell where that is.
 std::optional<Path> find_sibling_program(std::string_view name);
+// That of "weir", or else the bare name, for a search in PATH.
+inline Path get_weir_program_path() {
+  return find_sibling_program("weir").value_or("weir");
+}
 
 // Each result has its own descriptor.
 File open_standard_input();

@@ -4,9 +4,8 @@
 #include "client/commands/fetch.h"
 #include "client/commands/sync_checkout.h"
 #include "client/commands/workspace_lock.h"
-#include "client/daemon/daemon_client.h"
 #include "client/fetch/checked_fetch.h"
-#include "client/following/follower.h"
+#include "client/following/follow_client.h"
 #include "client/host_store/host_store.h"
 #include "client/promises/pins.h"
 #include "client/remote_helper/setup.h"
@@ -19,6 +18,7 @@
 #include "git/filter.h"
 #include "git/ref_name.h"
 #include "platform/file_system.h"
+#include "platform/process.h"
 #include "util/text.h"
 
 namespace weir::client {

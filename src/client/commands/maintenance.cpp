@@ -8,7 +8,6 @@
 #include "client/auth/token_variable.h"
 #include "client/commands/commit_graph_maintenance.h"
 #include "client/commands/evict.h"
-#include "client/daemon/daemon_client.h"
 #include "client/fetch/remote_nodes.h"
 #include "client/host_store/host_store.h"
 #include "client/promises/survey.h"

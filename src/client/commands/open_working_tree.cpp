@@ -1,7 +1,7 @@
 #include "client/commands/open_working_tree.h"
 
+#include "client/virtual/open_virtual_tree.h"
 #include "client/virtual/state/layout.h"
-#include "client/virtual/virtual_working_tree.h"
 #include "client/workspace/checkout/real_working_tree.h"
 
 namespace weir::client {
@@ -9,7 +9,7 @@ namespace weir::client {
 std::unique_ptr<WorkingTree> open_working_tree(LocalRepository& repository,
                                                ObjectFetcher& fetcher) {
   if (is_virtual_workspace(repository.get_directory())) {
-    return std::make_unique<VirtualWorkingTree>(repository, fetcher);
+    return open_virtual_tree(repository, fetcher);
   }
   return std::make_unique<RealWorkingTree>(repository, fetcher);
 }

@@ -4,11 +4,11 @@
 #include "client/commands/clone_builder.h"
 #include "client/commands/read_list.h"
 #include "client/commands/workspace_lock.h"
-#include "client/daemon/daemon_client.h"
 #include "client/following/follow_client.h"
 #include "client/store/lock_file.h"
 #include "client/virtual/state/layout.h"
 #include "client/workspace/checkout/preconditions.h"
+#include "platform/process.h"
 
 namespace weir::client {
 namespace {

@@ -104,10 +104,6 @@ Path get_daemon_log_path() {
   return get_daemon_directory() / "log";
 }
 
-Path get_weir_program_path() {
-  return find_sibling_program("weir").value_or("weir");
-}
-
 Bytes encode_workspace_request(const Path& work_tree,
                                const std::vector<std::string>& token_origins) {
   constexpr std::array<std::string_view, 7> kOmittedVariables = {

@@ -23,9 +23,6 @@ void create_daemon_directory();
 Path get_daemon_socket_path();
 Path get_daemon_log_path();
 
-// The `weir` program that is installed beside the running one.
-Path get_weir_program_path();
-
 // A WorkspaceRequest with this process's umask and environment, without the variables by which Git
 // names one repository. Call it while no other thread creates files.
 // WEIR_TOKEN is bound to `token_origins`.

@@ -8,6 +8,7 @@
 #include "client/daemon/daemon_client.h"
 #include "client/location/workspace_id.h"
 #include "platform/child_process.h"
+#include "platform/process.h"
 #include "util/retry.h"
 #include "util/schema.h"
 #include "util/text.h"

@@ -14,7 +14,7 @@ namespace weir::client {
 struct RegisteredWorkspace {
   Path work_tree;
   std::vector<std::string> environment;  // Only variables that cannot hold a credential.
-  mode_t umask = 0;
+  Permissions umask = 0;
 };
 
 // Stores the id of a workspace of real files in its Git directory, for add_relocated_workspaces().

@@ -6,10 +6,19 @@
 
 namespace weir::client {
 
+inline constexpr std::string_view kFollowKey = "weir.follow";
+
 // Has the daemon follow for `repository`, if weir.follow is set. With `is_urgent`, a round starts
 // at once. A failure is only a warning. Call it while no other thread creates files.
 void request_following(const LocalRepository& repository, Progress& progress,
                        bool is_urgent = false);
+
+class HostStore;
+
+// Throws invalid_input, naming the cause, unless a workspace with `filter` and `host_store`, which
+// may be null, can follow `patterns` on the remote `remote_name`.
+void check_follow_settings(std::span<const std::string> patterns, std::string_view remote_name,
+                           const std::string& filter, const HostStore* host_store);
 
 struct FollowStatus {
   std::vector<std::string> patterns;

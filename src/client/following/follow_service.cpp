@@ -8,6 +8,7 @@
 #include <nlohmann/json.hpp>
 
 #include "client/daemon/daemon_client.h"
+#include "platform/process.h"
 #include "util/schema.h"
 
 namespace weir::client {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "client/following/follow_client.h"
 #include "client/store/local_repository.h"
 #include "git/patterns.h"
 #include "git/ref_name.h"

@@ -7,8 +7,6 @@
 
 namespace weir::client {
 
-inline constexpr std::string_view kFollowKey = "weir.follow";
-
 // The values of weir.follow. An empty value discards those before it.
 std::vector<std::string> read_follow_patterns(const Config& config);
 

@@ -6,6 +6,7 @@
 
 #include "client/fetch/object_fetcher.h"
 #include "client/fetch/reference_check.h"
+#include "client/following/follow_client.h"
 #include "client/following/follow_state.h"
 #include "client/following/follow_throttle.h"
 #include "client/following/followed_blobs.h"

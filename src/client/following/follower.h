@@ -51,9 +51,4 @@ class Follower {
 // Returns weir.followRate in bytes per second. Throws invalid_input.
 uint64_t read_follow_rate(const Config& config);
 
-// Throws invalid_input, naming the cause, unless a workspace with `filter` and `host_store`, which
-// may be null, can follow `patterns` on the remote `remote_name`.
-void check_follow_settings(std::span<const std::string> patterns, std::string_view remote_name,
-                           const std::string& filter, const HostStore* host_store);
-
 }  // namespace weir::client

@@ -6,6 +6,7 @@
 #include "client/store/config.h"
 #include "client/store/object_store.h"
 #include "client/virtual/output_directories.h"
+#include "platform/process.h"
 
 namespace weir::client {
 

@@ -14,6 +14,7 @@
 #include "client/virtual/mount_client.h"
 #include "client/virtual/mount_process.h"
 #include "platform/child_process.h"
+#include "platform/process.h"
 #include "util/schema.h"
 #include "util/text.h"
 

@@ -11,6 +11,7 @@
 #include "client/virtual/index_overlay.h"
 #include "client/virtual/mount_client.h"
 #include "client/virtual/mount_process.h"
+#include "client/virtual/open_virtual_tree.h"
 #include "client/virtual/output_directories.h"
 #include "client/virtual/output_migration.h"
 #include "client/virtual/tree/local_files.h"
@@ -521,6 +522,11 @@ void VirtualWorkingTree::complete_interrupted_checkout() {
   }
   warn_of_recovered_files(repository_, fetcher_.get_progress());
   complete_head_move(repository_, fetcher_.get_progress(), checkout);
+}
+
+std::unique_ptr<WorkingTree> open_virtual_tree(LocalRepository& repository,
+                                               ObjectFetcher& fetcher) {
+  return std::make_unique<VirtualWorkingTree>(repository, fetcher);
 }
 
 }  // namespace weir::client

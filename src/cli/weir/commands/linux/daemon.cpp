@@ -20,6 +20,7 @@
 #include "platform/child_process.h"
 #include "platform/memory_limit.h"
 #include "platform/pinned_directory.h"
+#include "platform/process.h"
 #include "util/retry.h"
 #include "util/text.h"
 
@@ -106,7 +107,7 @@ Milliseconds renew_pins(const Path& work_tree, Console& console) {
 // Runs `weir ARGUMENTS WORK_TREE` for each workspace, as the command that registered it was run.
 void run_for_each_workspace(const client::WorkspaceRegistry& registry,
                             std::vector<std::string> arguments, Console& console) {
-  arguments.insert(arguments.begin(), client::get_weir_program_path());
+  arguments.insert(arguments.begin(), get_weir_program_path());
   std::vector<std::string> completed;
   std::vector<std::string> failed;
   const auto report_missing = [&](const Path& work_tree) {
