@@ -15,6 +15,7 @@ struct CloneOptions {
   // If not zero, only this many commits of the one branch, tag or commit are fetched.
   uint32_t depth = 0;
   std::vector<std::string> follow_patterns;  // For weir.follow.
+  std::vector<ConfigChange> settings;        // For the new repository.
   bool skips_flush = false;
   bool is_virtual = false;
   std::vector<std::string> output_directories;  // Of a virtual workspace.

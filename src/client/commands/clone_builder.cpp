@@ -1,5 +1,7 @@
 #include "client/commands/clone_builder.h"
 
+#include <fmt/ranges.h>
+
 #include "client/commands/concurrent_checkout.h"
 #include "client/commands/fetch.h"
 #include "client/commands/sync_checkout.h"
@@ -29,10 +31,14 @@ constexpr std::string_view kUnfinishedMarker = "weir-unfinished-clone";
 
 // Two clones with the same description produce the same workspace, so one can finish the other.
 std::string describe_clone(const CloneOptions& options) {
-  return fmt::format(
+  std::string text = fmt::format(
       "weir clone 2\n{}\n{}\n{}\n{}\n{}\n{}", options.url, options.depth, options.filter,
       options.branch.value_or(""), options.revision.value_or(""),
       SparseState{options.selection, options.selection.directories}.to_sparse_checkout());
+  for (const auto& [key, values] : options.settings) {
+    text += fmt::format("\n{}={}", key, fmt::join(values, ","));
+  }
+  return text;
 }
 
 // Otherwise the history brings blobs of the checkout, which must not be downloaded twice.
@@ -88,6 +94,7 @@ void CloneBuilder::create_repository(const Path& work_tree) {
                     std::back_inserter(settings));
   // Weir merges packs itself. At Git's default of 50, `git gc --auto` would rewrite all of them.
   settings.push_back({"gc.autoPackLimit", {"200"}});
+  std::ranges::copy(options_.settings, std::back_inserter(settings));
   update_config(directory, settings);
   write_file_atomically(directory.git_dir / kUnfinishedMarker, describe_clone(options_));
   is_new_ = true;

@@ -11,12 +11,10 @@ namespace {
 // These threads read and compress.
 constexpr size_t kThreadCount = 12;
 
-}  // namespace
-
 // The pieces have a fixed size: only a push needs content-defined boundaries.
-git::ObjectId import_large_blob(const ObjectStore& store, const File& file, uint64_t size,
-                                TransferProgress& progress) {
-  progress.add_expected_content(size);
+git::ObjectId import_file(const ObjectStore& store, const File& file, uint64_t size,
+                          const std::optional<git::ObjectId>& promised_id,
+                          absl::FunctionRef<void(uint64_t)> report_bytes) {
   StagedFile staged(store.get_directory() / "pack");
   BlobPack pack(staged.get_file(), store.get_algorithm(), size);
   git::Hasher hasher(store.get_algorithm(), git::ObjectType::blob, size);
@@ -31,16 +29,30 @@ git::ObjectId import_large_blob(const ObjectStore& store, const File& file, uint
       },
       {[&](const ChunkBatch& batch) {
          hasher.write(batch.content);
-         progress.add_finished_content(batch.content.size());
+         report_bytes(batch.content.size());
        },
        [&](const ChunkBatch& batch) { pack.compute_checksums(batch); },
        [&](const ChunkBatch& batch) { pack.hash_encoded(batch); },
        [&](const ChunkBatch& batch) { pack.write_encoded(batch); }});
   const git::ObjectId id = hasher.finish();
-  if (!store.contains(id)) {
-    pack.publish(store, id, /*is_promisor=*/false);
+  if (promised_id.value_or(id) == id && !store.contains(id)) {
+    pack.publish(store, id, /*is_promisor=*/promised_id.has_value());
   }
   return id;
+}
+
+}  // namespace
+
+git::ObjectId import_large_blob(const ObjectStore& store, const File& file, uint64_t size,
+                                TransferProgress& progress) {
+  progress.add_expected_content(size);
+  return import_file(store, file, size, std::nullopt,
+                     [&](uint64_t byte_count) { progress.add_finished_content(byte_count); });
+}
+
+void import_promised_large_blob(const ObjectStore& store, const File& file, uint64_t size,
+                                const git::ObjectId& id) {
+  import_file(store, file, size, id, [](uint64_t /*byte_count*/) {});
 }
 
 }  // namespace weir::client

@@ -11,4 +11,9 @@ namespace weir::client {
 git::ObjectId import_large_blob(const ObjectStore& store, const File& file, uint64_t size,
                                 TransferProgress& progress);
 
+// The same for a blob that a remote has promised. It stores nothing unless the bytes have the hash
+// `id`.
+void import_promised_large_blob(const ObjectStore& store, const File& file, uint64_t size,
+                                const git::ObjectId& id);
+
 }  // namespace weir::client

@@ -5,8 +5,10 @@
 #include <algorithm>
 
 #include "client/fetch/tree_fetch.h"
+#include "client/location/virtual_workspace.h"
 #include "client/promises/absent_blobs.h"
 #include "client/promises/expiring_bases.h"
+#include "client/remote_helper/checked_out_blobs.h"
 #include "client/remote_helper/miss_run.h"
 #include "client/store/pack_users.h"
 #include "client/store/paths.h"
@@ -185,7 +187,12 @@ std::vector<git::ObjectId> take_from_host_store(LocalRepository& repository, Obj
 std::vector<git::ObjectId> fetch_missed_objects(LocalRepository& repository, ObjectFetcher& fetcher,
                                                 const std::vector<git::ObjectId>& missed_ids) {
   lease_objects_for_git(repository.get_objects(), missed_ids);
-  const std::vector<git::ObjectId> wants = take_from_host_store(repository, fetcher, missed_ids);
+  // Other workspaces have their checked-out blobs, and their index may take a second to read.
+  const bool reads_files = repository.get_config().get_bool("weir.keepblobs") == false &&
+                           !exists(repository.get_directory().git_dir / kVirtualStateDirectory);
+  const std::vector<git::ObjectId> wants = take_from_host_store(
+      repository, fetcher,
+      reads_files ? store_checked_out_blobs(repository, missed_ids) : missed_ids);
   MissRun run = read_miss_run(repository.get_directory());
   BlobRequest request;  // Also has the missing objects, so that the answer says why.
   std::vector<git::ObjectId> trees;

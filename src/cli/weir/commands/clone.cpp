@@ -3,6 +3,7 @@
 #include "cli/weir/read_list_option.h"
 #include "cli/weir/reports.h"
 #include "cli/weir/selection_options.h"
+#include "client/commands/agent_clone.h"
 #include "client/daemon/workspace_registry.h"
 #include "client/following/follow_client.h"
 #include "client/store/paths.h"
@@ -14,13 +15,16 @@ constexpr char kExamples[] = R"(Examples:
   weir clone https://git.example.com/game.git game
   weir clone https://git.example.com/game.git game --profile engine
   weir clone https://git.example.com/game.git game --filter blob:limit=64k --branch release
-  weir clone https://git.example.com/game.git game --depth 1)";
+  weir clone https://git.example.com/game.git game --depth 1
+  weir clone https://git.example.com/game.git game --agent --profile engine)";
 
 struct Arguments {
   client::CloneOptions clone;
   std::optional<std::string> directory;
   SelectionOptions selection;
   std::optional<std::string> read_list;
+  bool is_agent = false;
+  client::AgentOverrides overrides;  // The depth and the filter also apply without --agent.
 };
 
 void run_clone(Arguments& arguments, Console& console) {
@@ -29,6 +33,15 @@ void run_clone(Arguments& arguments, Console& console) {
   options.destination =
       arguments.directory.value_or(name.extension() == ".git" ? name.stem() : name);
   options.selection = arguments.selection.read_selection().value_or(client::Selection());
+  if (arguments.is_agent) {
+    client::apply_agent_defaults(arguments.overrides, client::Config::load_global(), options);
+  } else if (arguments.overrides.depth == 0) {
+    throw Error(ErrorCode::invalid_input,
+                "--depth 0 needs --agent; without --depth a clone has the whole history");
+  } else {
+    options.filter = arguments.overrides.filter.value_or(options.filter);
+    options.depth = arguments.overrides.depth.value_or(0);
+  }
   if (options.filter == "none") {
     options.filter.clear();
   }
@@ -50,6 +63,27 @@ void run_clone(Arguments& arguments, Console& console) {
   print_checkout(console, result.checkout, result.statistics);
 }
 
+void add_agent_options(CLI::App& command, Arguments& arguments) {
+  client::AgentOverrides& overrides = arguments.overrides;
+  CLI::Option* is_agent = command.add_flag(
+      "--agent", arguments.is_agent,
+      "For a build agent: depth 1, only the profile's trees, a sparse index, no second copy of the "
+      "files, and 30 minutes of retries");
+  command
+      .add_flag_callback(
+          "--no-sparse-index", [&] { overrides.has_sparse_index = false; },
+          "List every file in the agent's index")
+      ->needs(is_agent);
+  command
+      .add_flag_callback(
+          "--keep-blobs", [&] { overrides.keeps_blobs = true; },
+          "Store the agent's files in .git too")
+      ->needs(is_agent);
+  command.add_option("--retry-timeout", overrides.retry_timeout, "The agent's weir.retryTimeout")
+      ->type_name("DURATION")
+      ->needs(is_agent);
+}
+
 }  // namespace
 
 void add_clone_command(CLI::App& app, Console& console) {
@@ -60,16 +94,17 @@ void add_clone_command(CLI::App& app, Console& console) {
   command->add_option("directory", arguments->directory,
                       "New or empty directory; default: the repository's name");
   command
-      ->add_option("--filter", arguments->clone.filter,
+      ->add_option("--filter", arguments->overrides.filter,
                    "Git filter for the history: blob:none, blob:limit=SIZE, tree:DEPTH, "
                    "sparse:oid=BLOB, combine:A+B, or none for every object")
       ->type_name("SPEC")
-      ->capture_default_str();
+      ->default_str(arguments->clone.filter);
   command
-      ->add_option("--depth", arguments->clone.depth,
+      ->add_option("--depth", arguments->overrides.depth,
                    "Fetch only the last N commits of the one branch, tag or commit")
       ->type_name("N")
-      ->check(CLI::Range(1, INT32_MAX).description(""));
+      ->check(CLI::Range(0, INT32_MAX).description(""));
+  add_agent_options(*command, *arguments);
   arguments->selection.add_to(*command);
   add_read_list_option(*command, arguments->read_list);
   command
