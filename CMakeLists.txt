@@ -34,7 +34,7 @@ weir_add_program(git-remote-weir src/cli/remote_helper weir_client)
 weir_prefer_static_libraries(weir git-remote-weir)
 weir_add_program(weir-server src/cli/server weir_server CLI11::CLI11)
 weir_add_program(weir-bench bench/engine weir_client weir_replication weir_storage CLI11::CLI11)
-weir_add_program(weir-floor bench/floor weir_git weir_net PkgConfig::libzstd CLI11::CLI11)
+weir_add_program(weir-floor bench/floor weir_git weir_net PkgConfig::libzstd uring CLI11::CLI11)
 weir_prefer_static_libraries(weir-floor)
 
 if(WEIR_BUILD_TESTS)

@@ -100,9 +100,12 @@ class Agent:
             self.programs.run_git(self.workspace, *command, *self.plan.profiles[self.profile])
         self.programs.run_git(self.workspace, "checkout", revision)
 
-    def copy_workspace(self, original: "Agent") -> None:
+    def copy_directory(self, source: Path, destination: Path) -> None:
+        """Writes the files in path order, as a clone does, since that decides the disk's layout."""
         self.home.mkdir(mode=0o700, parents=True)
-        self.programs.run("cp", "-a", original.workspace, self.workspace)
+        destination.mkdir(exist_ok=True)
+        script = 'set -o pipefail; tar -c -b 512 --sort=name -C "$1" . | tar -x -B -b 512 -C "$2"'
+        self.programs.run("bash", "-c", script, "-", source, destination)
 
     def create_empty_repository(self) -> None:
         self.programs.run(self.programs.git, "init", "--template=", self.workspace)

@@ -54,7 +54,8 @@ class AgentMachine(Machine):
         if self.scenario.copy_clones:
             first, *others = agents
             first.clone(self.plan.bases[0])
-            run_on_agents(lambda agent: agent.copy_workspace(first), others)
+            source = first.workspace
+            run_on_agents(lambda agent: agent.copy_directory(source, agent.workspace), others)
             run_on_agents(lambda agent: agent.force_sync(agent.base), agents)
         else:
             seed = Agent(self, len(agents)).create_seed()

@@ -159,7 +159,7 @@ class FloorAgentMachine(AgentMachine, SourceMachine):
         first, *others = self.create_floor_agents()
         first.workspace.mkdir(parents=True)
         first.check_out_base(EMPTY_TREE)
-        run_on_agents(lambda agent: agent.programs.run("cp", "-a", first.home, agent.home), others)
+        run_on_agents(lambda agent: agent.copy_directory(first.home, agent.home), others)
         self.run_advance()
 
     def run_advance(self) -> None:

@@ -17,9 +17,10 @@ Exchange = Callable[[Any], list[Any]]
 def serve_exchanges(address: Address, machine_count: int) -> None:
     """Returns when all machines have disconnected. A message is one line of JSON."""
     with contextlib.ExitStack() as stack:
-        listener = stack.enter_context(socket.create_server(("", address[1]), backlog=4096))
-        listener.settimeout(TIMEOUT_SECONDS)
-        connections = [stack.enter_context(listener.accept()[0]) for _ in range(machine_count)]
+        # The listener closes early, so that no machine joins this barrier for the next storm.
+        with socket.create_server(("", address[1]), backlog=4096) as listener:
+            listener.settimeout(TIMEOUT_SECONDS)
+            connections = [stack.enter_context(listener.accept()[0]) for _ in range(machine_count)]
         readers = [stack.enter_context(connection.makefile("rb")) for connection in connections]
         while messages := [line for reader in readers if (line := reader.readline().strip())]:
             for connection in connections:
