@@ -12,10 +12,33 @@ A ratio needs a measurement on the same machines. A slow floor passes every rati
 | Different bases? | The stripes assume the newest base. A server sends each agent the files that differ in its base, and the list of records to skip | No file is written twice |
 | Encoding | Git deltas in zstd frames of 128 KiB; art is sent as it is | One decompression for about 300 files, and not one for each |
 | Large files | Segments of 256 KiB, each a delta against the same range of the old file | Constant memory, and data that stays in the CPU's cache. Content that has shifted would cost more bytes; the generator's art does not shift |
-| Writing | In place: `openat`, `pread`, `pwrite`, `close`, and `ftruncate` if the file shrinks | No new inode and no new page. No real client could do this, since a crash would lose the base |
+| Reading | Up to 64 bases with one `io_uring` call | The kernel merges the reads of adjacent files |
+| Writing | In place: `openat`, `pwrite`, `close`, and `ftruncate` if the file shrinks | No new inode and no new page. No real client could do this, since a crash would lose the base |
 | Unchanged segments of a large file | Written anyway | The job is defined as writing the files |
 | Hash | Plain SHA-1, once | |
 | Flush | `syncfs` in a loop beside the writers, and once at the end | The disk works while the cores do |
 | Start | A barrier, with the parents already assigned and the listening sockets open | The timed process still starts, loads its key and makes its TLS handshakes |
 
-Not timed: building the streams on the servers, and assigning the parents. Not tried: multi-buffer SHA-1, kernel TLS and io_uring.
+Not timed: building the streams on the servers, and assigning the parents.
+
+## Tuning
+Two two-core VMs with 8 GB and 15 agents each, preset `full`. The file system is ext4 without a journal, mounted with `discard`. Each row is one storm, and each storm has another merge. The last three rows are from another pair of VMs.
+
+| Floor | Bases read from the disk, MB | The two machines ended after, s | CPU-s for each agent | Write requests for each agent |
+|---|---|---|---|---|
+| `pread`, trees copied with `cp -a` | 301 | 28, 34 | 3.7 | 34,000 |
+| The same, one flush at the end | 338 | 37, 59 | 4.5 | 35,000 |
+| As the first, with colder caches and `perf` running on the slower machine | 462 | 40, 53 | 5.4 | 44,000 |
+| `unlink` and a new file, in place of overwriting | | Stopped after 115 | | |
+| **`io_uring`, trees written in path order** | 323 | 22, 46 | 3.0 | 24,000 |
+| **The same, after the page cache was dropped** | 550 | 30, 32 | 3.4 | 25,000 |
+| That, with two stripes and a flush every 2 s | 539 | 31, 52 | 3.4 | 25,000 |
+
+- **Wrong guess:** I expected 1.2 CPU-seconds and the network, as for a lone agent. Fifteen trees have 8.5 GB, so most bases are not in memory, and three quarters of the CPU time is the kernel's:
+  one request to read each file and one to write it, page reclaim, and faults on pages that the hypervisor had taken back (14% of the samples were in the copy out of the page cache).
+- Batched reads and the disk layout were changed together, so neither has a gain of its own. Together they cut a cold agent from 5.4 to 3.4 CPU-seconds.
+- In the runs of 46 to 59 s that had no profiler, the slow machine waited for its disk for 39 to 49% of the time, with the same CPU time as the other. The same machine was fast in the storm between two such runs. The disks are shared with other tenants,
+  so the floor's p99 on many machines will be a slow disk's, and its median says more about the program. One run each cannot separate the flush's variants from that noise.
+- New files cost more than they save. Delayed allocation would merge their writes, but freeing the old inodes took 16% of the samples and creating new ones 12%, and the machine was idle for 12%.
+
+Not tried: multi-buffer SHA-1, kernel TLS, `O_DIRECT`, and running a machine's agents one after another. Nobody but its author has tried to make this floor faster yet.

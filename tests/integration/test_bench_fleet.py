@@ -7,7 +7,9 @@ from collections import Counter
 import pytest
 
 from commands.fleet.floor import assign_parents
+from commands.fleet.traffic_history import TrafficHistory
 from commands.fleet.usage import interpolate_usage
+from harness.programs import Programs
 from support.programs import PROJECT_ROOT, run_command
 
 # In a network namespace of its own, fixed ports are free.
@@ -91,6 +93,40 @@ def test_fleet_runs_the_script_of_shallow_agents_on_a_large_plan(tmp_path):
     samples, log = run_fleet(tmp_path, *options, source=source, plan_options=plan_options)
 
     assert [(sample["agents"], sample["failures"]) for sample in samples] == [(3, 0)] * 2, log
+
+
+@pytest.mark.parametrize("profiles", ["", "area-"])
+def test_fleet_runs_jobs_at_different_commits_while_pushes_continue(tmp_path, profiles):
+    options = ["--local-step=traffic", "--agent-machines=1", "--agents=3", "--depth=1"]
+    options += [f"--profiles={profiles}", "--push-rate=10", "--job-pause=0.2", "--base-age=100"]
+    samples, log = run_fleet(tmp_path, *options)
+
+    assert [sample["failures"] for sample in samples] == [0, 0], log
+    assert all(sample["agents"] >= 3 and sample["server_cpu_seconds_per_agent"] > 0 for sample in samples)
+
+
+def test_fleet_clones_each_agent_at_its_own_commit(tmp_path):
+    options = ["--local-step=clone", "--at-bases", "--agent-machines=1", "--agents=3", "--depth=1"]
+    samples, log = run_fleet(tmp_path, *options)
+
+    assert [(sample["agents"], sample["failures"]) for sample in samples] == [(3, 0)] * 2, log
+
+
+def test_the_history_of_traffic_is_repeatable_and_has_every_kind_of_branch(git, tmp_path):
+    source = git.init(tmp_path / "source")
+    versions = [{"a.txt": f"{number}\n", 'b "c"': f"\0{number:99}"} for number in range(4)]
+    bases = [source.commit_files(files) for files in versions][::-1]
+
+    first, second = (
+        TrafficHistory(Programs("git"), source.path, seed=1).create_pushes(bases, 60)
+        for _ in range(2)
+    )
+
+    assert first == second
+    assert {push.branch.split("/")[0] for push in first[4:]} == {"trunk", "change", "release"}
+    trunk = [push.commit for push in first if push.branch == "trunk"]
+    assert source.get_output("rev-list", f"{bases[1]}..{trunk[-1]}").split() == trunk[::-1]
+    assert source.get_output("diff", "--name-status", trunk[0], trunk[-1]).count("M\t") == 2
 
 
 def test_fleet_counts_the_agents_that_it_stops(tmp_path):

@@ -5,6 +5,7 @@ then `storm` or `clone`, with its own --machine number: the servers come first, 
 and the rest are agents. The machines talk to each other only through the repository. `report`
 reads their outputs.
 `advance` leads from one storm to the next, with another merge and without new clones.
+`traffic` replaces the storm by pushes that never stop, and jobs at different commits.
 `watch` simulates the developers, on one more machine.
 `local` does all of that on this machine, and `one-agent` compares one agent there with the floor.
 """
@@ -27,18 +28,27 @@ from commands.fleet.plan import Plan, Scenario, create_plan
 from commands.fleet.report import add_run_results, read_runs, summarize_run
 from commands.fleet.server import ServerMachine
 from commands.fleet.time_tables import format_time_tables
+from commands.fleet.traffic import TrafficAgentMachine, TrafficServerMachine
 from harness.context import Context, parse_count
+from harness.programs import BenchmarkError
 
 AGENT_CORE_COUNT = 2
 ONE_AGENT_METRICS = ("failures", "tree_p50", "process_", "sync_")
 
 
-def select_machine_type(side: str, index_after_servers: int) -> type[Machine]:
-    if index_after_servers < 0:
-        return FloorServerMachine if side == "floor" else ServerMachine
-    if index_after_servers == 0:
-        return Machine if side == "floor" else ObserverMachine
-    return FloorAgentMachine if side == "floor" else AgentMachine
+def list_machine_types(step: str, scenario: Scenario) -> list[type[Machine]]:
+    """Returns the types of a server, of the observer and of an agent machine."""
+    if step == "watch":
+        return [DeveloperMachine] * 3
+    if scenario.side == "floor":
+        if step in ("traffic", "clone"):
+            raise BenchmarkError(f"the side floor has no step {step}")
+        return [FloorServerMachine, Machine, FloorAgentMachine]
+    if step == "traffic":
+        if not scenario.agent_machines:
+            raise BenchmarkError("the step traffic needs --agent-machines")
+        return [TrafficServerMachine, Machine, TrafficAgentMachine]
+    return [ServerMachine, ObserverMachine, AgentMachine]
 
 
 def run_step(context: Context, step: str, machine_index: int, side: str, label: str) -> None:
@@ -48,9 +58,8 @@ def run_step(context: Context, step: str, machine_index: int, side: str, label: 
     scenario = dataclasses.replace(Scenario(**values), side=side)
     directory = (options.work_dir / f"machine-{machine_index}").resolve()
     directory = directory / "floor" if side == "floor" else directory
-    machine_type = select_machine_type(side, machine_index - len(plan.servers))
-    if step == "watch":
-        machine_type = DeveloperMachine
+    role_index = max(0, min(machine_index - len(plan.servers) + 1, 2))
+    machine_type = list_machine_types(step, scenario)[role_index]
     machine = machine_type(plan, scenario, machine_index, directory, context.programs.git)
     record = getattr(machine, f"run_{step}")()
     if record:
@@ -73,7 +82,7 @@ def run_locally(context: Context) -> None:
     for index, side in enumerate([options.side, options.against] * options.runs):
         try:
             run_everywhere("prepare", side, f"{index:02}")
-            run_everywhere("storm", side, f"{index:02}")
+            run_everywhere(options.local_step, side, f"{index:02}")
         finally:
             run_everywhere("stop", side, "")
 
@@ -100,7 +109,7 @@ def compare_one_agent(context: Context) -> None:
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     steps = ["plan", "prepare", "storm", "advance", "clone", "watch", "stop", "serve"]
-    steps += ["report", "local", "one-agent"]
+    steps += ["traffic", "report", "local", "one-agent"]
     parser.add_argument("step", choices=steps)
     parser.add_argument("--plan", type=Path, help="the directory that `plan` creates")
     parser.add_argument("--output", type=Path, default=Path("."), help="the machines' records")
@@ -120,6 +129,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     group.add_argument("--name", help="names the side in the report")
     group.add_argument("--side", choices=["weir", "peer", "floor"], default="weir")
     group.add_argument("--against", choices=["peer", "floor"], default="peer", help="of `local`")
+    group.add_argument("--local-step", choices=["storm", "clone", "traffic"], default="storm")
+    group.add_argument("--push-rate", type=float, default=2.3, help="of `traffic`, each second")
+    group.add_argument("--job-pause", type=float, default=20, help="of `traffic`, mean seconds")
+    group.add_argument("--at-bases", action="store_true", help="`clone` takes each agent's base")
+    group.add_argument("--base-age", type=int, default=0, help="commits since the newest base")
     group.add_argument("--site", metavar="CIDR", help="declares a site whose hosts are peers")
     group.add_argument("--agent-workspaces", action="store_true", help="weir clone --agent")
     group.add_argument("--copy-clones", action="store_true", help="`prepare` clones only once")

@@ -7,7 +7,7 @@ import os
 import random
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any, Optional
+from typing import Any, Optional, Sequence
 
 from commands.fleet.machine import Machine, Record
 from commands.fleet.plan import BRANCH, ExpectedFile, list_cone_files
@@ -24,7 +24,7 @@ GIT_AGENT_SETTINGS = {"index.version": "4", "index.skipHash": "true"}
 WEIR_AGENT_SETTINGS = {"maintenance.auto": "true"}
 
 
-def draw_skewed(generator: random.Random, choices: list[Any]) -> Any:
+def draw_skewed(generator: random.Random, choices: Sequence[Any]) -> Any:
     return choices[int(len(choices) * generator.random() ** 2)]
 
 
@@ -46,7 +46,10 @@ class Agent:
         self.plan, self.scenario = machine.plan, machine.scenario
         self.uses_git = machine.is_peer or machine.scenario.client == "git"
         self.generator = random.Random(f"{self.scenario.seed} {machine.index} {index}")
-        self.base = draw_skewed(self.generator, self.plan.bases[:: self.scenario.base_step])
+        bases = self.plan.bases[self.scenario.base_age:][:: self.scenario.base_step]
+        if not bases:
+            raise BenchmarkError(f"--base-age must be below {len(self.plan.bases)}, the --bases")
+        self.base = draw_skewed(self.generator, bases)
         names = [name for name in self.plan.profiles if name.startswith(self.scenario.profiles)]
         if self.scenario.profiles and not names:
             raise BenchmarkError(f"no profile's name starts with {self.scenario.profiles!r}")
@@ -55,6 +58,8 @@ class Agent:
         self.is_virtual = draw < self.scenario.virtual_percent and not self.uses_git
         draw = random.Random(f"fault {self.scenario.seed} {machine.index} {index}").randrange(100)
         self.is_faulty = bool(self.scenario.fault) and draw < self.scenario.fault_percent
+        # Set if the workspace should be at another commit than the plan's target.
+        self.expected_commit: Optional[str] = None
         self.report: Record = {}
         self.earlier_following: Record = {}
         self.url = machine.get_url(machine.index % len(self.plan.servers))
@@ -192,9 +197,11 @@ class Agent:
         return dict(json.loads(self.programs.run_weir(self.workspace, "--json", *arguments)))
 
     def list_expected_files(self) -> list[ExpectedFile]:
-        if self.plan.is_large and self.profile and not self.scenario.read_percent:
-            directories = self.plan.profiles[self.profile]
-            files = list_cone_files(self.programs, self.workspace, self.plan.target, directories)
+        is_unlisted = self.plan.is_large and self.profile and not self.scenario.read_percent
+        if is_unlisted or self.expected_commit:
+            directories = self.plan.profiles[self.profile] if self.profile else ["."]
+            commit = self.expected_commit or self.plan.target
+            files = list_cone_files(self.programs, self.workspace, commit, directories)
             return [file for file in files if file.mode != GITLINK_MODE]
         files = [file for file in self.plan.target_files if file.mode != GITLINK_MODE]
         if not self.profile:
@@ -263,7 +270,7 @@ class Agent:
 
     def verify(self) -> None:
         """Checks HEAD, the set of paths and, unless that would download them, all contents."""
-        check_equal("HEAD", self.read_head(), self.plan.target)
+        check_equal("HEAD", self.read_head(), self.expected_commit or self.plan.target)
         paths: set[str] = set()
         for directory, subdirectories, names in os.walk(self.workspace):
             links = [name for name in subdirectories if os.path.islink(f"{directory}/{name}")]
@@ -273,6 +280,14 @@ class Agent:
         expected_paths = {f"{self.workspace}/{file.path}" for file in files}
         check_equal("set of absent or extra paths", paths ^ expected_paths, set())
         for file in [] if self.is_virtual else files:
+            self.verify_file(file)
+
+    def verify_changes(self, commit: str) -> None:
+        """Checks HEAD, and the files that differ between `expected_commit` and `commit`."""
+        old_files = set(self.list_expected_files())
+        self.expected_commit = commit
+        check_equal("HEAD", self.read_head(), commit)
+        for file in set(self.list_expected_files()) - old_files:
             self.verify_file(file)
 
     def find_failure(self) -> Optional[str]:

@@ -117,11 +117,26 @@ class AgentMachine(Machine):
         self.announce_stage("empty")
         self.wait_for_stage("empty", time.time() + timeout, START_INTERVAL_SECONDS)
         revision = self.plan.target if self.scenario.force else BRANCH
-        return self.measure_agents(agents, lambda agent: agent.clone(revision))
+        for agent in agents if self.scenario.at_bases else []:
+            agent.expected_commit = agent.base
+        return self.measure_agents(agents, lambda a: a.clone(a.expected_commit or revision))
 
     def wait_for_other_agents(self, stage: str, deadline: float) -> None:
         self.announce_stage(stage)
         self.wait_for_stage(stage, deadline)
+
+    def verify_agents(self, agents: Sequence[Agent], records: list[Record]) -> None:
+        """Adds each agent's failure to its record."""
+        context = multiprocessing.get_context("spawn")
+        with ProcessPoolExecutor(VERIFYING_PROCESS_COUNT, context) as processes:
+            futures = [
+                (record, processes.submit(agent.find_failure))
+                for agent, record in zip(agents, records)
+                if "failure" not in record
+            ]
+        for record, future in futures:
+            if failure := future.result():
+                record["failure"] = failure
 
     def measure_agents(
         self, agents: Sequence[Agent], update: Callable[[Agent], None], stage: str = "cloned"
@@ -152,16 +167,7 @@ class AgentMachine(Machine):
         for agent, record in zip(agents, records):
             record |= agent.finish_sync()
         calibration_seconds = time_calibration()
-        context = multiprocessing.get_context("spawn")
-        with ProcessPoolExecutor(VERIFYING_PROCESS_COUNT, context) as processes:
-            futures = [
-                (record, processes.submit(agent.find_failure))
-                for agent, record in zip(agents, records)
-                if "failure" not in record
-            ]
-        for record, future in futures:
-            if failure := future.result():
-                record["failure"] = failure
+        self.verify_agents(agents, records)
         return {
             "start_time": start_time,
             "agents": records,

@@ -47,6 +47,10 @@ class Machine:
     def run_advance(self) -> None:
         """Leads from the last storm to the next."""
 
+    def run_traffic(self) -> Optional[Record]:
+        """The observer has no part."""
+        return None
+
     def run_clone(self) -> Optional[Record]:
         """Only the agents clone."""
         return None

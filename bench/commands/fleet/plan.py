@@ -58,6 +58,10 @@ class Scenario:
     agent_workspaces: bool = False
     copy_clones: bool = False
     agent_cores: Optional[str] = None
+    base_age: int = 0
+    at_bases: bool = False
+    push_rate: float = 0
+    job_pause: float = 0
     stripes: int = 4
     floor_option: list[str] = dataclasses.field(default_factory=list)
 

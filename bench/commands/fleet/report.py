@@ -53,7 +53,7 @@ def summarize_agent_means(
 def summarize_run(records: list[Record]) -> dict[str, float]:
     machines = [record for record in records if "agents" in record]
     servers = [record for record in records if "server_usage" in record]
-    agents = [item | {"start": host["start_time"]} for host in machines for item in host["agents"]]
+    agents = [{"start": host["start_time"]} | item for host in machines for item in host["agents"]]
     verified = [agent for agent in agents if "failure" not in agent]
     for failure in [agent["failure"] for agent in agents if "failure" in agent][:3]:
         print(failure, file=sys.stderr)
@@ -66,6 +66,9 @@ def summarize_run(records: list[Record]) -> dict[str, float]:
         for percent in (50, 99):
             values = [agent[f"{name}_seconds"] for agent in verified]
             metrics[f"{name}_p{percent}_seconds"] = compute_percentile(values, percent)
+    for kind in sorted({agent["kind"] for agent in verified if "kind" in agent}):
+        values = [agent["tree_seconds"] for agent in verified if agent["kind"] == kind]
+        metrics[f"{kind}_p99_seconds"] = compute_percentile(values, 99)
     for pusher in (server for server in servers if server["is_pusher"]):
         end_times = [agent["start"] + agent["tree_seconds"] for agent in verified]
         end_time = compute_percentile(end_times, 99)

@@ -174,6 +174,7 @@ def format_time_tables(runs: Runs) -> str:
     descriptions = {
         f"{side} {step} {label}": RunDescription(records)
         for (label, step, side), records in runs.items()
+        if step != "traffic"  # Its jobs have no common start.
     }
     descriptions = {name: run for name, run in descriptions.items() if run.agents}
     for run, floor in itertools.product(descriptions.values(), repeat=2):
