@@ -102,7 +102,7 @@ def test_fleet_runs_jobs_at_different_commits_while_pushes_continue(tmp_path, pr
     samples, log = run_fleet(tmp_path, *options)
 
     assert [sample["failures"] for sample in samples] == [0, 0], log
-    assert all(sample["agents"] >= 3 and sample["server_cpu_seconds_per_agent"] > 0 for sample in samples)
+    assert all(sample["agents"] >= 3 and sample["tree_p99_seconds"] > 0 for sample in samples)
 
 
 def test_fleet_clones_each_agent_at_its_own_commit(tmp_path):
