@@ -1,19 +1,15 @@
-// How a client learns its site.
+// How a client learns its site (docs/internals/swarm.md).
 
 #pragma once
 
-#include "wire/site.pb.h"
+#include <string_view>
 
 namespace weir::wire {
 
-inline constexpr std::string_view kSiteEndpoint = "site";
-
 // In each response to a client that is in a site: the site's name.
 inline constexpr std::string_view kSiteHeader = "Weir-Site";
-// In each response to a client whose site allows peers: one of the two values below.
-inline constexpr std::string_view kPeersHeader = "Weir-Peers";
-inline constexpr std::string_view kPeersAllowed = "allowed";
-// The node is busy, or about to be.
-inline constexpr std::string_view kPeersAdvised = "advised";
+// In a response, while the client should use the hosts of that site: the client's address, as the
+// node or a trusted proxy has observed it.
+inline constexpr std::string_view kUsePeersHeader = "Weir-Use-Peers";
 
 }  // namespace weir::wire

@@ -30,7 +30,7 @@ REPOSITORY_ROUTES = {
         POST:refs GET:nodes POST:history-plan GET:history-slice/{key} GET:tree-deltas/{key}
         POST:checkout-plan GET:checkout-slice/{key} POST:objects POST:prefetch-plan
         POST:survey POST:pins GET:manifest/{id} POST:chunks
-        POST:site POST:landing POST:watch POST:info/lfs/objects/batch
+        POST:landing POST:watch POST:info/lfs/objects/batch
         POST:tree-plan POST:query-locks POST:sizes POST:reachability
         POST:claim POST:shared-plan GET:piece/history-slice/{key} GET:piece/tree-deltas/{key}
         GET:piece/checkout-slice/{key} POST:piece/objects POST:piece/chunks

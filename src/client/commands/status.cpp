@@ -125,6 +125,7 @@ WorkspaceStatus get_status(LocalRepository& repository, ObjectFetcher& fetcher,
   if (status.following && options.asks_server) {
     request_following(repository, fetcher.get_progress(), status.following->pending_count > 0);
   }
+  status.site = read_site_file(get_site_file_path(repository.get_directory()));
   return status;
 }
 

@@ -3,6 +3,7 @@
 #include "client/commands/locks.h"
 #include "client/following/follow_client.h"
 #include "client/promises/expiring_bases.h"
+#include "client/sources/site_file.h"
 #include "client/workspace/files/local_changes.h"
 #include "client/workspace/history/divergence.h"
 #include "client/workspace/sparse/selection.h"
@@ -38,6 +39,7 @@ struct WorkspaceStatus {
   std::optional<ObjectTotals> totals;
   std::vector<ExpiringBase> expiring_bases;
   std::optional<FollowStatus> following;  // Unset unless weir.follow is set.
+  proto::SiteRecord site;                 // As of the last command that reached the server.
 };
 
 // It fetches no ref. The caller holds the WorkspaceLock.

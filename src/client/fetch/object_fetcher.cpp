@@ -12,6 +12,7 @@
 #include "client/fetch/remote_nodes.h"
 #include "client/fetch/staged_fetch.h"
 #include "client/host_store/host_store.h"
+#include "client/sources/site_file.h"
 #include "client/store/pack_merge.h"
 #include "client/store/shallow_file.h"
 #include "client/store/staged_file.h"
@@ -372,9 +373,11 @@ RemoteOptions load_workspace_remote_options(const LocalRepository& repository) {
 FetchContext create_fetch_context(const LocalRepository& repository, RemoteOptions options,
                                   Progress& progress, StoreUse store_use) {
   const std::string url = repository.get_remote_url();
-  return {.remote = Remote(url, std::move(options)),
+  const Remote remote(url, std::move(options));
+  return {.remote = remote,
           .host_store = HostStore::open(repository.get_config(), url, store_use),
-          .peers = create_swarm(SwarmSettings::load(repository.get_config()), url,
+          .peers = create_swarm(SwarmSettings::load(repository.get_config()), remote,
+                                get_site_file_path(repository.get_directory()),
                                 std::bind_front(&Progress::warn, &progress))};
 }
 

@@ -100,7 +100,7 @@ void FetchContext::remove_unused_pieces() const {
 }
 
 PieceSource* FetchContext::find_peers() const {
-  return peers && peers->is_enabled(remote) ? peers.get() : nullptr;
+  return peers && peers->is_enabled() ? peers.get() : nullptr;
 }
 
 RemoteStatistics FetchContext::get_statistics() const {

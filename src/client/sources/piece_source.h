@@ -16,8 +16,8 @@ class PieceSource {
  public:
   virtual ~PieceSource() = default;
 
-  // Whether the other methods may succeed for `remote`. It makes no request and starts no process.
-  virtual bool is_enabled(const Remote& remote) const = 0;
+  // Whether the other methods may succeed. It makes no request and starts no process.
+  virtual bool is_enabled() const = 0;
 
   // Returns the affinity of this site's tracker, or nullopt if hosts do not serve each other here.
   virtual std::optional<uint64_t> find_tracker_affinity() = 0;

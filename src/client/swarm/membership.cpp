@@ -22,6 +22,8 @@ constexpr Milliseconds kHostStallTimeout = std::chrono::seconds(1);
 constexpr Milliseconds kHostTransferTimeout = std::chrono::seconds(3);
 // Bounds the rate of requests to a host that does not wait when it is asked to.
 constexpr Milliseconds kMinRoundDuration{100};
+// The longest that a report of traffic delays the end of a command.
+constexpr Milliseconds kMaxReportWait{200};
 constexpr size_t kMaxIdleConnectionCount = 64;
 
 proto::ListenResponse start_listener(const std::string& address, uint16_t port,
@@ -36,9 +38,11 @@ proto::ListenResponse start_listener(const std::string& address, uint16_t port,
 }
 
 // Any reader of the repository can state any address, and only those in the site are contacted.
+// The tracker has checked the hosts of a declared site.
 bool is_in_site(const Site& site, const wire::proto::Host& host) {
   const std::optional<net::Url> url = net::Url::try_parse("https://" + host.address(), 0);
-  return url && url->address.to_string() == host.address() && site.contains(url->address.host);
+  return url && url->address.to_string() == host.address() &&
+         (site.is_declared() || site.contains(url->address.host));
 }
 
 }  // namespace
@@ -48,11 +52,10 @@ uint64_t get_tracker_affinity(const Site& site) {
 }
 
 SwarmMembership::SwarmMembership(SitePosition position, uint16_t port, StoreOptions store,
-                                 std::string_view repository_url, SourcePolicy& policy,
-                                 std::atomic<uint64_t>& received_bytes)
+                                 Remote remote, SourcePolicy& policy, SwarmTraffic& traffic)
     : position_(std::move(position)),
-      store_name_(
-          compute_sha256(net::strip_credentials(repository_url)).substr(0, wire::kStoreNameBytes)),
+      store_name_(compute_sha256(net::strip_credentials(remote.get_url()))
+                      .substr(0, wire::kStoreNameBytes)),
       store_(std::move(store)),
       listener_(start_listener(position_.address, port, store_name_, store_)),
       // The first command has chosen the daemon's directory.
@@ -61,9 +64,17 @@ SwarmMembership::SwarmMembership(SitePosition position, uint16_t port, StoreOpti
               Path(listener_.piece_directory()).filename()),
       daemon_socket_(get_daemon_socket_path()),
       policy_(policy),
-      received_bytes_(received_bytes),
+      traffic_(traffic),
+      remote_(std::move(remote)),
       http_({.tls = {listener_.certificate_file(), listener_.key_file()},
              .max_idle_connection_count = kMaxIdleConnectionCount}) {}
+
+SwarmMembership::~SwarmMembership() {
+  if (report_.valid()) {
+    report_.wait_for(kMaxReportWait);
+    report_stop_source_.request_stop();
+  }
+}
 
 bool SwarmMembership::is_current() const {
   return start_listener(position_.address, static_cast<uint16_t>(listener_.port()), store_name_,
@@ -75,9 +86,7 @@ File SwarmMembership::open_download_marker() const {
   return PieceDirectory::open_download_marker(listener_.piece_directory());
 }
 
-std::vector<ClaimedPiece> SwarmMembership::claim_pieces(Remote& remote,
-                                                        const std::vector<Bytes>& ids,
-                                                        bool is_bulk) {
+wire::proto::ClaimRequest SwarmMembership::make_claim_request() {
   wire::proto::ClaimRequest request;
   wire::proto::Host& host = *request.mutable_host();
   host.set_address(
@@ -85,6 +94,35 @@ std::vector<ClaimedPiece> SwarmMembership::claim_pieces(Remote& remote,
   host.set_key_digest(listener_.key_digest());
   host.set_store_name(store_name_);
   request.set_site(position_.site.name);
+  request.set_is_declared_site(position_.site.is_declared());
+  request.set_received_host_bytes(traffic_.unreported_host_bytes.exchange(0));
+  return request;
+}
+
+void SwarmMembership::start_traffic_report() {
+  const std::scoped_lock lock(mutex_);
+  const bool is_reporting =
+      report_.valid() && report_.wait_for(Milliseconds(0)) != std::future_status::ready;
+  if (is_reporting || traffic_.unreported_host_bytes == 0) {
+    return;
+  }
+  // The future keeps the error of a failed report, and nothing reads it.
+  const auto send_report = [this] {
+    remote_.with_stop_token(report_stop_source_.get_token())
+        .call_owner(wire::kClaimEndpoint, make_claim_request().SerializeAsString(),
+                    get_tracker_affinity(position_.site), kClaimStallTimeout);
+  };
+  try {
+    report_ = std::async(std::launch::async, send_report);
+  } catch (const std::system_error&) {
+    return;  // No thread can be started.
+  }
+}
+
+std::vector<ClaimedPiece> SwarmMembership::claim_pieces(Remote& remote,
+                                                        const std::vector<Bytes>& ids,
+                                                        bool is_bulk) {
+  wire::proto::ClaimRequest request = make_claim_request();
   request.mutable_piece_ids()->Add(ids.begin(), ids.end());
   request.set_is_bulk(is_bulk);
   if (const std::scoped_lock lock(mutex_); !is_bulk) {
@@ -133,6 +171,7 @@ void SwarmMembership::download_piece(Remote& remote, const RemoteRequest& reques
     RemoteRequest piece_request = request;
     piece_request.endpoint.insert(0, wire::kPiecePrefix);
     remote.download(piece_request, bytes.emplace(), wire::get_piece_content);
+    traffic_.node_bytes += bytes->size();
   }
   store_piece(path, *bytes);
 }
@@ -208,7 +247,8 @@ SwarmMembership::Outcome SwarmMembership::ask_host(const wire::proto::Host& host
       return Outcome::pending;
     }
     bytes = std::move(response.body);
-    received_bytes_ += bytes.size();
+    traffic_.host_bytes += bytes.size();
+    traffic_.unreported_host_bytes += bytes.size();
     if (wire::is_piece_valid(piece.claim->trust(), piece.id, bytes)) {
       policy_.record_delivery(host.key_digest());
       return Outcome::delivered;

@@ -74,6 +74,9 @@ void PiecePrefetch::run_worker() {
     if (error && is_outage(error->get_code())) {
       outage_ = error;
     }
+    if (++finished_count_ == items_.size()) {
+      membership_->start_traffic_report();
+    }
     changed_.notify_all();
   }
 }

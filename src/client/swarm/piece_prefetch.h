@@ -51,6 +51,7 @@ class PiecePrefetch {
   std::mutex mutex_;  // Guards the fields below, and the last two of each item.
   std::condition_variable_any changed_;
   size_t next_index_ = 0;
+  size_t finished_count_ = 0;
   size_t highest_awaited_index_ = 0;
   std::optional<Error> outage_;
 

@@ -49,7 +49,7 @@ bool Site::contains(const std::string& address) const {
 }
 
 SwarmSettings SwarmSettings::load(const Config& config) {
-  SwarmSettings settings;
+  SwarmSettings settings{.allows_peers = config.get_bool("weir.peers").value_or(true)};
   for (const std::string& value : config.get_all("weir.peernetwork")) {
     const std::vector<std::string> words =
         absl::StrSplit(value, absl::ByAnyChar(" \t,"), absl::SkipEmpty());
@@ -66,12 +66,22 @@ SwarmSettings SwarmSettings::load(const Config& config) {
     throw Error(ErrorCode::invalid_input, "weir.peerPort is {}; expected 0 to 65535", port);
   }
   settings.port = static_cast<uint16_t>(port);
-  settings.store = settings.sites.empty() ? std::nullopt : prepare_host_store(config);
+  settings.prepare_store = [config] { return prepare_host_store(config); };
   return settings;
 }
 
-std::optional<SitePosition> SwarmSettings::find_position() const {
+bool SwarmSettings::is_enabled(const SiteReport& report) const {
+  return allows_peers && (!sites.empty() || report.peer_address);
+}
+
+std::optional<SitePosition> SwarmSettings::find_position(const SiteReport& report) const {
+  if (!is_enabled(report)) {
+    return std::nullopt;
+  }
   const std::vector<std::string> addresses = list_own_addresses();
+  if (sites.empty() && std::ranges::count(addresses, report.peer_address) > 0) {
+    return SitePosition{{report.name}, report.peer_address.value()};
+  }
   for (const Site& site : sites) {
     for (const std::string& address : addresses) {
       if (site.contains(address)) {

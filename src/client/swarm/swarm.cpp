@@ -1,5 +1,6 @@
 #include "client/swarm/swarm.h"
 
+#include "client/sources/site_file.h"
 #include "client/swarm/piece_prefetch.h"
 #include "util/request_batcher.h"
 #include "wire/swarm.h"
@@ -15,13 +16,28 @@ constexpr Milliseconds kFailedCheckInterval = std::chrono::seconds(30);
 
 class Swarm final : public PieceSource {
  public:
-  Swarm(SwarmSettings settings, std::string repository_url,
+  Swarm(SwarmSettings settings, Remote remote, Path site_file,
         std::function<void(std::string_view)> warn)
       : settings_(std::move(settings)),
-        repository_url_(std::move(repository_url)),
+        remote_(std::move(remote)),
+        site_file_(std::move(site_file)),
         warn_(std::move(warn)) {}
+  Swarm(Swarm&&) = delete;
 
-  bool is_enabled(const Remote& /*remote*/) const override { return true; }
+  ~Swarm() override {
+    if (membership_) {
+      membership_->start_traffic_report();
+    }
+    if (const std::optional<SiteReport> report = remote_.find_site_report()) {
+      proto::SiteRecord record;
+      record.set_name(membership_ ? membership_->get_position().site.name : report->name);
+      record.set_node_bytes(traffic_.node_bytes);
+      record.set_host_bytes(traffic_.host_bytes);
+      update_site_file(site_file_, record);
+    }
+  }
+
+  bool is_enabled() const override { return settings_.is_enabled(get_site_report()); }
 
   std::optional<uint64_t> find_tracker_affinity() override {
     const std::shared_ptr<SwarmMembership> membership = find_membership();
@@ -67,9 +83,11 @@ class Swarm final : public PieceSource {
     }
   }
 
-  uint64_t get_received_bytes() const override { return received_bytes_; }
+  uint64_t get_received_bytes() const override { return traffic_.host_bytes; }
 
  private:
+  SiteReport get_site_report() const { return remote_.find_site_report().value_or(SiteReport()); }
+
   std::shared_ptr<SwarmMembership> find_membership() {
     const std::scoped_lock lock(membership_mutex_);
     if (Clock::now() < check_time_) {
@@ -77,15 +95,17 @@ class Swarm final : public PieceSource {
     }
     Milliseconds interval = kCheckInterval;
     try {
-      const std::optional<SitePosition> position = settings_.find_position();
+      const std::optional<SitePosition> position = settings_.find_position(get_site_report());
       if (!position) {
         membership_.reset();
-      } else if (!settings_.store) {
-        throw Error(ErrorCode::io_failure, "the directory of the host store cannot be used");
-      } else if (!membership_ || membership_->get_position().address != position->address ||
+      } else if (!membership_ || membership_->get_position() != *position ||
                  !membership_->is_current()) {
-        membership_ = std::make_shared<SwarmMembership>(*position, settings_.port, *settings_.store,
-                                                        repository_url_, policy_, received_bytes_);
+        const std::optional<StoreOptions> store = settings_.prepare_store();
+        if (!store) {
+          throw Error(ErrorCode::io_failure, "the directory of the host store cannot be used");
+        }
+        membership_ = std::make_shared<SwarmMembership>(*position, settings_.port, *store, remote_,
+                                                        policy_, traffic_);
       }
     } catch (const std::runtime_error& error) {
       membership_.reset();
@@ -160,12 +180,13 @@ class Swarm final : public PieceSource {
   }
 
   const SwarmSettings settings_;
-  const std::string repository_url_;
+  const Remote remote_;
+  const Path site_file_;
   const std::function<void(std::string_view)> warn_;
   SourcePolicy policy_;
   RequestBatcher<PieceClaim, ClaimedPiece> claims_{/*max_running_count=*/1,
                                                    wire::kMaxPiecesPerClaim};
-  std::atomic<uint64_t> received_bytes_ = 0;
+  SwarmTraffic traffic_;
 
   std::mutex membership_mutex_;
   std::shared_ptr<SwarmMembership> membership_;
@@ -178,12 +199,10 @@ class Swarm final : public PieceSource {
 
 }  // namespace
 
-std::shared_ptr<PieceSource> create_swarm(SwarmSettings settings, std::string repository_url,
+std::shared_ptr<PieceSource> create_swarm(SwarmSettings settings, Remote remote, Path site_file,
                                           std::function<void(std::string_view)> warn) {
-  if (settings.sites.empty()) {
-    return nullptr;
-  }
-  return std::make_shared<Swarm>(std::move(settings), std::move(repository_url), std::move(warn));
+  return std::make_shared<Swarm>(std::move(settings), std::move(remote), std::move(site_file),
+                                 std::move(warn));
 }
 
 }  // namespace weir::client

@@ -5,10 +5,10 @@
 
 namespace weir::client {
 
-// Returns the source through which a fetch from `repository_url` shares pieces with other hosts, or
-// null if `settings` name no network. If the daemon cannot listen, `warn` is told and nodes are
-// used.
-std::shared_ptr<PieceSource> create_swarm(SwarmSettings settings, std::string repository_url,
+// Returns the source through which the fetches from `remote` share pieces with other hosts. If the
+// daemon cannot listen, `warn` is told and nodes are used. The source updates `site_file` when it
+// is destroyed.
+std::shared_ptr<PieceSource> create_swarm(SwarmSettings settings, Remote remote, Path site_file,
                                           std::function<void(std::string_view)> warn);
 
 }  // namespace weir::client

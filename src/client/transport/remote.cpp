@@ -421,6 +421,10 @@ Clock::duration Remote::get_round_trip_time() const {
                                           : std::ranges::min(state_->round_trip_times);
 }
 
+std::optional<SiteReport> Remote::find_site_report() const {
+  return state_->site.find_report(Clock::now());
+}
+
 const std::string& Remote::get_url() const {
   return state_->url;
 }

@@ -8,6 +8,7 @@
 
 #include "client/transport/node_directory.h"
 #include "client/transport/retry_policy.h"
+#include "client/transport/site_report.h"
 #include "net/http_client.h"
 #include "platform/file.h"
 #include "wire/refs.h"
@@ -133,6 +134,8 @@ class Remote {
   // The shortest wait for one of the latest responses, less the node's own time, so it
   // includes the distance behind a proxy. It is Clock::duration::max() before the first response.
   Clock::duration get_round_trip_time() const;
+  // Returns nullopt before the first response.
+  std::optional<SiteReport> find_site_report() const;
   const std::string& get_url() const;
   RemoteStatistics get_statistics() const;
 

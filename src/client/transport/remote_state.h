@@ -36,6 +36,7 @@ struct Remote::State {
   NodeDirectory directory;
   NodeSet& nodes = directory.get_nodes();
   HedgePolicy hedge_policy;
+  SiteObserver site;
   std::atomic<Clock::time_point> last_response_time = Clock::time_point::min();
   std::atomic<bool> has_entry_history = false;  // The entry node has shown which history it serves.
   std::mutex redirect_mutex;

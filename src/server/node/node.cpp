@@ -248,12 +248,11 @@ void Node::register_routes() {
                 forwarder_, metrics_, authorizer_ != nullptr});
   register_large_file_routes(router_, {repositories_, admission_, edge_cache_.get(), pushes_,
                                        config_.push_limits, forwarder_});
-  register_swarm_routes(router_, {replica_, peers_, repositories_, admission_, metrics_});
+  register_swarm_routes(router_, {replica_, peers_, repositories_, admission_, sites_, metrics_});
   register_repository_routes(router_, repositories_);
   register_status_routes(router_, {replica_, repositories_, peers_, disk_, cleaner_, tier_.get(),
                                    tier_worker_.get(), readiness_, maintainer_, sites_});
   register_site_routes(router_, replica_);
-  sites_.register_routes(router_);
   register_maintenance_routes(router_, {replica_, peers_, repositories_, maintainer_});
   register_tier_routes(router_, replica_, peers_, tier_ ? &tier_->bucket : nullptr);
   register_member_routes(router_, {replica_, repositories_, peers_});

@@ -2,16 +2,14 @@
 
 #include <nlohmann/json.hpp>
 
-#include "server/http/native_pattern.h"
 #include "server/sites/client_address.h"
-#include "util/schema.h"
 #include "util/text.h"
+#include "wire/protocol.h"
 #include "wire/site.h"
 
 namespace weir::server {
 namespace {
 
-constexpr uint64_t kMaxSiteRequestBytes = kKibibyte;
 // Bounds what one wrong report adds to a counter.
 constexpr uint64_t kMaxReportedBytes = 1024 * kGibibyte;
 
@@ -21,23 +19,18 @@ SiteService::SiteService(const replication::ReplicatedLog& log,
                          std::vector<net::IpNetwork> trusted_proxies, Metrics& metrics)
     : log_(log), trusted_proxies_(std::move(trusted_proxies)), metrics_(metrics) {}
 
-void SiteService::register_routes(Router& router) {
-  router.add_route({"POST", make_native_pattern(wire::kSiteEndpoint), Access::read,
-                    std::bind_front(&SiteService::serve_site, this)});
-}
-
 std::optional<net::IpAddress> SiteService::find_address(const net::Request& request) const {
   return find_client_address(
       request.peer_address, request.headers.find("X-Forwarded-For").value_or(""), trusted_proxies_);
 }
 
-const replication::SiteIndex& SiteService::get_index() {
+const proto::Site* SiteService::find_site(const std::optional<net::IpAddress>& address) {
   const replication::StatePtr state = log_.get_state();
   if (const uint64_t version = get_site_version(*state); version != site_version_) {
     index_ = replication::SiteIndex(list_sites(*state));
     site_version_ = version;
   }
-  return index_;
+  return address ? index_.find_site(*address) : nullptr;
 }
 
 SiteService::Activity& SiteService::get_activity(const std::string& site_name) {
@@ -63,7 +56,7 @@ std::shared_ptr<prometheus::Counter> SiteService::start_response(const net::Requ
   }
   const std::scoped_lock lock(mutex_);
   const Clock::time_point now = Clock::now();
-  const proto::Site* site = get_index().find_site(*address);
+  const proto::Site* site = find_site(address);
   if (site == nullptr) {
     return is_node_busy ? saturations_.record_request(*address, now) : nullptr;
   }
@@ -73,31 +66,35 @@ std::shared_ptr<prometheus::Counter> SiteService::start_response(const net::Requ
     if (request.path.ends_with(wire::kHistoryPlanEndpoint)) {
       activity.storms.record_sync_start(now);
     }
-    const bool is_advised = is_node_busy || activity.storms.is_in_storm(now);
-    response.headers.set(wire::kPeersHeader,
-                         is_advised ? wire::kPeersAdvised : wire::kPeersAllowed);
+    if (is_node_busy || activity.storms.is_in_storm(now)) {
+      response.headers.set(wire::kUsePeersHeader, address->to_string());
+    }
   }
   // `metrics_` owns the counter.
   return {std::shared_ptr<void>(), &activity.node_bytes};
 }
 
-void SiteService::serve_site(net::Request& request, net::Response& response) {
-  const auto query =
-      parse_message<wire::proto::SiteRequest>(request.read_body(kMaxSiteRequestBytes));
-  wire::proto::SiteResponse result;
-  if (const std::optional<net::IpAddress> address = find_address(request)) {
-    result.set_address(address->to_string());
-    const std::scoped_lock lock(mutex_);
-    if (const proto::Site* site = get_index().find_site(*address)) {
-      result.set_name(site->name());
-      *result.mutable_networks() = site->networks();
-      result.set_allows_peers(site->allows_peers());
-      get_activity(site->name())
-          .host_bytes.Increment(
-              static_cast<double>(std::min(query.host_bytes(), kMaxReportedBytes)));
-    }
+void SiteService::check_host(const net::Request& request, std::string_view site_name,
+                             std::string_view address) {
+  const std::optional<net::IpAddress> observed_address = find_address(request);
+  const std::scoped_lock lock(mutex_);
+  const proto::Site* site = find_site(observed_address);
+  if (site == nullptr || !site->allows_peers() || site->name() != site_name ||
+      observed_address != net::IpAddress::try_parse(address)) {
+    throw Error(ErrorCode::conflict,
+                "the caller at {} is not the host {} of a site {} that allows peers",
+                observed_address ? observed_address->to_string() : "an unknown address",
+                quote_text(address), quote_text(site_name));
   }
-  response.send(wire::kContentType, result.SerializeAsString());
+}
+
+void SiteService::record_host_bytes(const net::Request& request, uint64_t byte_count) {
+  const std::optional<net::IpAddress> address = find_address(request);
+  const std::scoped_lock lock(mutex_);
+  if (const proto::Site* site = find_site(address)) {
+    get_activity(site->name())
+        .host_bytes.Increment(static_cast<double>(std::min(byte_count, kMaxReportedBytes)));
+  }
 }
 
 nlohmann::json SiteService::describe_traffic() {
@@ -114,7 +111,7 @@ std::string SiteService::describe_saturation() {
   const std::scoped_lock lock(mutex_);
   const Clock::time_point now = Clock::now();
   for (const Saturation& saturation : saturations_.list_saturations(now)) {
-    if (get_index().find_site(saturation.network.get_first_address()) == nullptr) {
+    if (find_site(saturation.network.get_first_address()) == nullptr) {
       return fmt::format(
           "it was saturated for {} s until {} minutes ago, and sent {} to {}, which is in no site. "
           "To let "

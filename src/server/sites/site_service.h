@@ -2,9 +2,9 @@
 
 #include <nlohmann/json_fwd.hpp>
 
+#include "net/exchange.h"
 #include "replication/model/sites.h"
 #include "replication/replicated_log.h"
-#include "server/http/router.h"
 #include "server/metrics/metrics.h"
 #include "server/sites/saturation_log.h"
 #include "server/sites/storm_detector.h"
@@ -20,13 +20,16 @@ class SiteService {
   SiteService(const replication::ReplicatedLog& log, std::vector<net::IpNetwork> trusted_proxies,
               Metrics& metrics);
 
-  // Adds the endpoint `site`. The service must outlive `router`.
-  void register_routes(Router& router);
-
   // Sets the site's headers in the response to an authorized request for a repository. Returns the
   // counter to which the caller adds the bytes of that response, or null if none counts them.
   std::shared_ptr<prometheus::Counter> start_response(const net::Request& request,
                                                       net::Response& response, bool is_node_busy);
+
+  // Throws conflict unless the caller has `address`, in the site `site_name`, which allows peers.
+  void check_host(const net::Request& request, std::string_view site_name,
+                  std::string_view address);
+  // Counts what the caller says that it has received from other hosts.
+  void record_host_bytes(const net::Request& request, uint64_t byte_count);
 
   // Returns {SITE: {"node_bytes": N, "host_bytes": N}}, counted since this node's start.
   nlohmann::json describe_traffic();
@@ -43,9 +46,8 @@ class SiteService {
 
   std::optional<net::IpAddress> find_address(const net::Request& request) const;
   // These two require `mutex_`, and their results are valid while it is held.
-  const replication::SiteIndex& get_index();
+  const proto::Site* find_site(const std::optional<net::IpAddress>& address);
   Activity& get_activity(const std::string& site_name);
-  void serve_site(net::Request& request, net::Response& response);
 
   const replication::ReplicatedLog& log_;
   const std::vector<net::IpNetwork> trusted_proxies_;

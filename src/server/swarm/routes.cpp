@@ -57,6 +57,7 @@ class SwarmService {
       : replica_(dependencies.replica),
         repositories_(dependencies.repositories),
         admission_(dependencies.admission),
+        sites_(dependencies.sites),
         keys_(dependencies.replica, dependencies.peers, router),
         claimed_count_(dependencies.metrics.add_counter(
             "weir_swarm_claimed_pieces_total", "Pieces for which hosts asked this tracker.")),
@@ -66,6 +67,10 @@ class SwarmService {
   void serve_claim(net::Request& request, net::Response& response) {
     const uint64_t repository_id = repositories_.get_repository(request)->get_id();
     const wire::proto::ClaimRequest claim = read_claim(request);
+    if (claim.is_declared_site()) {
+      sites_.check_host(request, claim.site(), net::Address::parse(claim.host().address()).host);
+    }
+    sites_.record_host_bytes(request, claim.received_host_bytes());
     std::vector<Bytes> node_keys = keys_.list_public_keys();
     const auto ticket = admission_.admit(CostClass::small);
     wire::proto::ClaimResponse result = tracker_.claim_pieces(repository_id, claim, Clock::now());
@@ -129,6 +134,7 @@ class SwarmService {
   replication::Replica& replica_;
   RepositoryRegistry& repositories_;
   AdmissionController& admission_;
+  SiteService& sites_;
   NodeKeys keys_;
   SwarmTracker tracker_;
   DiffCache diffs_{kDiffCacheBytes};

@@ -5,6 +5,7 @@
 #include "server/metrics/metrics.h"
 #include "server/peer/peer_client.h"
 #include "server/repository/registry.h"
+#include "server/sites/site_service.h"
 
 namespace weir::server {
 
@@ -14,6 +15,7 @@ struct SwarmDependencies {
   PeerClient& peers;
   RepositoryRegistry& repositories;
   AdmissionController& admission;
+  SiteService& sites;
   Metrics& metrics;
 };
 

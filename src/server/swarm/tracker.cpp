@@ -58,7 +58,8 @@ wire::proto::ClaimResponse SwarmTracker::claim_pieces(uint64_t repository_id,
   for (const wire::proto::Host& connected_host : request.connected_hosts()) {
     connected_hashes.push_back(hash_host(connected_host));
   }
-  const uint64_t swarm_hash = compute_checksum(request.site(), seed_ + repository_id);
+  const uint64_t swarm_hash = compute_checksum(
+      request.site(), seed_ + (2 * repository_id) + (request.is_declared_site() ? 1 : 0));
   wire::proto::ClaimResponse response;
   absl::flat_hash_map<uint64_t, int> response_indexes_by_hash;
 

@@ -43,6 +43,11 @@ nlohmann::json to_json(const client::FollowStatus& status) {
           {"stored_bytes", status.stored_bytes}};
 }
 
+nlohmann::json to_json(const client::proto::SiteRecord& site) {
+  return {
+      {"name", site.name()}, {"node_bytes", site.node_bytes()}, {"host_bytes", site.host_bytes()}};
+}
+
 nlohmann::json to_json(const client::WorkspaceStatus& status, const std::string& filter) {
   nlohmann::json value = cli::to_json(status.head);
   value.update({
@@ -57,6 +62,7 @@ nlohmann::json to_json(const client::WorkspaceStatus& status, const std::string&
       {"promised", nullptr},
       {"expiring", nlohmann::json::array()},
       {"following", status.following ? to_json(*status.following) : nullptr},
+      {"site", status.site.name().empty() ? nullptr : to_json(status.site)},
   });
   if (const std::optional<client::ObjectTotals>& totals = status.totals) {
     value["present"] = to_json(totals->present_blobs);
@@ -118,6 +124,13 @@ std::string describe_status(const client::WorkspaceStatus& status, const std::st
         fmt::format("Following: {}, with {} pending{}", fmt::join(following->patterns, " "),
                     format_count(following->pending_count, "ref"),
                     following->last_error ? "; last error: " + *following->last_error : "")));
+  }
+  if (const client::proto::SiteRecord& site = status.site; !site.name().empty()) {
+    lines.push_back("Site:      " + escape_text(site.name()));
+    if (site.node_bytes() + site.host_bytes() > 0) {
+      lines.back() +=
+          "; shared downloads: " + describe_host_share(site.node_bytes(), site.host_bytes());
+    }
   }
   lines.push_back(describe_local_changes(status.changes));
   for (const client::HeldLock& lock : status.locks.value_or(std::vector<client::HeldLock>())) {
