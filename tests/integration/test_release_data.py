@@ -147,15 +147,18 @@ def test_pruning_spares_the_snapshots_of_a_cluster_with_no_history_id(open_relea
     assert len(list(directory.glob("snapshots/*"))) == 2
 
 
-def test_level_1_serves_reads_and_refuses_writes_by_name(open_release, git, tmp_path):
-    cluster = open_release("0.1.0")
+@pytest.mark.parametrize("level, version", list(enumerate(VERSIONS, 1)))
+def test_old_level_serves_reads_and_refuses_writes_by_name(
+    open_release, git, tmp_path, level, version
+):
+    cluster = open_release(version)
     start_nodes(cluster.voters)
     voter, edge = cluster.voters[0], cluster.edges[0]
-    assert read_format_status(voter) == (1, [edge.name])
+    assert read_format_status(voter) == (level, [edge.name])
 
     alice = User(git, cluster.get_url("game"), tmp_path / "alice", "alice:unused")
     assert (alice.clone.path / HERO).read_text() == "v1"
-    refusal = "needs format level 2"
+    refusal = "needs format level 5"
     assert refusal in alice.get_weir_error("lock", "large")
     alice.clone.commit_files({HERO: "v2"})
     assert refusal in alice.get_weir_error("submit")

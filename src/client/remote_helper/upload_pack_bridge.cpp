@@ -37,15 +37,13 @@ bool omits_trees(std::string_view spec) {
   return filter.tree_depth_limit || !filter.keeps_type(git::ObjectType::tree);
 }
 
-// The message of a node's own failure ends with " [CODE]". Release 0.3.0 sends no code, so only its
-// overload is recognized.
+// The message of a node's own failure ends with " [CODE]".
 std::optional<ErrorCode> parse_failure_code(std::string_view message) {
   if (const size_t start = message.rfind(" [");
       start != std::string_view::npos && message.ends_with(']')) {
     return parse_error_code(message.substr(start + 2, message.size() - start - 3));
   }
-  return message.find("overloaded") != std::string_view::npos ? std::optional(ErrorCode::overloaded)
-                                                              : std::nullopt;
+  return std::nullopt;
 }
 
 // Once its response has begun, the server reports a failure on the error band or in an ERR packet.

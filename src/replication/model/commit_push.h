@@ -10,7 +10,6 @@ namespace weir::replication {
 // submitter checked the push, which may be as long ago as the start of its upload.
 struct CommitPush {
   static constexpr std::string_view kName = "commit_push";
-  static constexpr FormatLevel kFormatLevel = 2;
 
   UpdateRefs push;
   proto::PushDetails details;

@@ -26,7 +26,6 @@ struct ChangeLocksResult {
 // Throws conflict if a rule or the default branch has changed so that the scope no longer exists.
 struct ChangeLocks {
   static constexpr std::string_view kName = "change_locks";
-  static constexpr FormatLevel kFormatLevel = 2;
 
   proto::LockChange change;
 

@@ -10,8 +10,9 @@ namespace weir::replication {
 // See model/format_level.h.
 using FormatLevel = uint64_t;
 inline constexpr FormatLevel kFirstFormatLevel = 1;
-// Below this level the log is replayed and read, but requests that write are refused.
-inline constexpr FormatLevel kMinWritableFormatLevel = 2;
+// Below this level the log is replayed and read, but requests that write are refused. It is the
+// level of the release from which a rolling upgrade starts.
+inline constexpr FormatLevel kMinWritableFormatLevel = 5;
 inline constexpr FormatLevel kSupportedFormatLevel = 6;
 
 // The result of a command that has nothing to return.

@@ -119,16 +119,14 @@ replication::RepositoryImage read_image(replication::ReplicatedLog& log, net::Re
   const Bytes body = request.read_body(UINT64_MAX);
   const ByteView payload = replication::unwrap_envelope(body, "repository state");
   // Members of different releases would apply later entries differently to unknown records.
-  log.require_format_level(replication::get_envelope_level(body), "the restore of this backup");
+  log.require_format_level(
+      std::max(replication::get_envelope_level(body), replication::kMinWritableFormatLevel),
+      "the restore of this backup");
   return replication::deserialize<replication::RepositoryImage>(payload);
 }
 
 void commit_image(replication::ReplicatedLog& log, SegmentProposal& proposal,
                   replication::RepositoryId repository_id, replication::RepositoryImage image) {
-  if (!log.has_format_level(replication::CompleteRestore::kFormatLevel)) {
-    proposal.commit(replication::RestoreRepository{repository_id, std::move(image)});
-    return;
-  }
   std::vector<replication::RepositoryImage> images =
       split_repository_image(std::move(image), kRestorePartBytes);
   proto::RestorePart part;

@@ -235,14 +235,7 @@ void check_not_in_other_cluster(const MemberRouteParts& parts, const Member& nod
                       [&] { return poll_until(is_waiting, kPeerTimeout, kPollInterval); })) {
     throw refuse("runs as a voter of another cluster");
   }
-  MemberHistory history;
-  try {
-    history = call_peer<MemberHistory>(parts, node, kHistoryPath);
-  } catch (const Error& error) {
-    if (error.get_code() != ErrorCode::not_found) {  // Release 0.3.0 lacks the route.
-      throw;
-    }
-  }
+  const auto history = call_peer<MemberHistory>(parts, node, kHistoryPath);
   const replication::StatePtr state = parts.replica.get_state();
   const MemberHistory own = MemberHistory::read(*state);
   if (history.id != replication::HistoryId{} && !descends_from_cluster(*state, history.first_id)) {

@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <map>
-
 #include "replication/model/pins.h"
 #include "server/http/json_body.h"
 #include "util/text.h"
@@ -28,17 +26,6 @@ void list_pins(Replica& replica, net::Request& request, net::Response& response)
                           *state, get_repository(*state, request.get_parameter("repository")).id));
 }
 
-void remove_pins_by_owner(Replica& replica, replication::RepositoryId repository_id,
-                          const std::vector<Pin>& pins) {
-  std::map<std::string, std::vector<git::ObjectId>> ids_by_owner;
-  for (const Pin& pin : pins) {
-    ids_by_owner[pin.owner].push_back(pin.object_id);
-  }
-  for (const auto& [owner, ids] : ids_by_owner) {
-    replica.submit(replication::RemovePins{repository_id, owner, ids});
-  }
-}
-
 // Removes the pins that match the body's `identity` and `object`, each of which may be absent.
 void remove_pins(Replica& replica, net::Request& request, net::Response& response) {
   const nlohmann::json body = read_json_object(request);
@@ -57,9 +44,7 @@ void remove_pins(Replica& replica, net::Request& request, net::Response& respons
         Bytes(git::ObjectId::parse_hex(repository.hash_algorithm, *object).get_bytes()));
   }
   const std::vector<Pin> pins = list_matching_pins(*state, command.arguments);
-  if (get_format_level(*state) < replication::RemoveMatchingPins::kFormatLevel) {
-    remove_pins_by_owner(replica, repository.id, pins);
-  } else if (!pins.empty()) {
+  if (!pins.empty()) {
     replica.submit(command);
   }
   spdlog::info("{} removed {} pins of repository {}", quote_text(request.identity), pins.size(),

@@ -536,8 +536,7 @@ void LockCheck::record_locked_edits(const BranchChange& change) {
 void LockCheck::record_merged_edits(CheckedUpdate& checked) {
   const replication::State& state = context_.state;
   const replication::RefUpdate& update = checked.update;
-  if (get_format_level(state) < replication::kMergedEditBranchFormatLevel || lacks_trunk() ||
-      update.name != get_scope_branch(state, context_.repository, scope_) ||
+  if (lacks_trunk() || update.name != get_scope_branch(state, context_.repository, scope_) ||
       !may_have_edit_branches(state, context_.repository.id, scope_, "") ||
       !context_.stored.has_commit(update.old_value)) {
     return;
@@ -582,8 +581,7 @@ void LockCheck::record_merged_edits(CheckedUpdate& checked) {
 void LockCheck::record_unmerged_edits(CheckedUpdate& checked) {
   const replication::State& state = context_.state;
   const replication::RefUpdate& update = checked.update;
-  if (get_format_level(state) < replication::kMergedBranchListFormatLevel ||
-      !has_merged_branches(state, context_.repository.id) || context_.submit_base ||
+  if (!has_merged_branches(state, context_.repository.id) || context_.submit_base ||
       lacks_trunk() || update.name != get_scope_branch(state, context_.repository, scope_)) {
     return;
   }
@@ -640,8 +638,7 @@ void LockCheck::record_reused_names(const UpdateList& updates) {
       creations.emplace(checked->update.name, checked);
     }
   }
-  if (creations.empty() ||
-      get_format_level(context_.state) < replication::kMergedEditBranchFormatLevel) {
+  if (creations.empty()) {
     return;
   }
   PathSet paths;

@@ -21,7 +21,6 @@ void send_drain_notice(PeerClient& peers, const Peer& voter, const std::stop_tok
   try {
     peers.send(voter, request);
   } catch (const Error& error) {
-    // A voter of 0.4.0 or earlier lacks the route.
     spdlog::debug("cannot send a drain notice to voter {}: {}", voter.name, error.what());
   }
 }

@@ -150,9 +150,7 @@ class WorkspaceCheck {
         authors_by_name.try_emplace(branch.name);
       }
     }
-    // Below that level a forced lock would not end the record.
-    if (authors_by_name.empty() ||
-        get_format_level(state) < replication::kEditBranchListFormatLevel) {
+    if (authors_by_name.empty()) {
       return {};
     }
     std::map<std::string, std::string> deleters;
@@ -318,8 +316,7 @@ std::vector<LockRecord> LockTransaction::acquire_locks(const PathSet& paths,
   if (keep_new_edit_branches(amendment.change, command.change,
                              *repository_.get_replica().get_state())) {
     amendment.change.set_scope(command.change.scope());
-    amendment.change.set_is_amendment(
-        repository_.get_replica().has_format_level(replication::kLockCommandFormatLevel));
+    amendment.change.set_is_amendment(true);
     amend_grant(std::move(amendment));
   }
   return {};
@@ -405,9 +402,7 @@ replication::ChangeLocks LockTransaction::make_command() const {
   command.change.set_workspace_id(caller_.workspace_id);
   command.change.set_request_number(caller_.request_number);
   command.change.set_unix_time(get_unix_time());
-  if (repository_.get_replica().has_format_level(replication::kLockCommandFormatLevel)) {
-    command.change.set_command_id(caller_.command_id);
-  }
+  command.change.set_command_id(caller_.command_id);
   return command;
 }
 

@@ -83,24 +83,21 @@ void list_changes(AdminClient& client, Console& console, const RefOptions& optio
   console.print_result(result, format_table(rows));
 }
 
-std::string make_restoration_path(const RefOptions& options, std::string_view route,
-                                  std::optional<uint64_t> change_id) {
-  return options.make_path(fmt::format("{}?ref={}{}", route,
+std::string make_restoration_path(const RefOptions& options, std::optional<uint64_t> change_id) {
+  return options.make_path(fmt::format("ref-restoration?ref={}{}",
                                        net::encode_url_component(options.get_full_name()),
                                        change_id ? fmt::format("&change={}", *change_id) : ""));
 }
 
 // Run again after an unknown outcome, the command would undo its own restoration. So it fixes the
 // update first, and repeats that under one nonce until it has a result.
-nlohmann::json send_planned_restoration(AdminClient& client, const RefOptions& options) {
-  const nlohmann::json plan =
-      client.call("GET", make_restoration_path(options, "ref-restoration", options.change_id));
+nlohmann::json send_restoration(AdminClient& client, const RefOptions& options) {
+  const nlohmann::json plan = client.call("GET", make_restoration_path(options, options.change_id));
   const auto change_id = plan.at("change").get<uint64_t>();
-  const std::string path =
-      fmt::format("{}&old_value={}&refs_version={}&nonce={}",
-                  make_restoration_path(options, "ref-restoration", change_id),
-                  net::encode_url_component(plan.at("old_value").get<std::string>()),
-                  plan.at("refs_version").get<uint64_t>(), generate_nonce());
+  const std::string path = fmt::format(
+      "{}&old_value={}&refs_version={}&nonce={}", make_restoration_path(options, change_id),
+      net::encode_url_component(plan.at("old_value").get<std::string>()),
+      plan.at("refs_version").get<uint64_t>(), generate_nonce());
   RetrySchedule schedule(
       {.max_attempt_count = kMaxRestorationAttemptCount, .first_delay = Milliseconds(200)});
   while (true) {
@@ -123,22 +120,9 @@ nlohmann::json send_planned_restoration(AdminClient& client, const RefOptions& o
   }
 }
 
-nlohmann::json send_restoration(AdminClient& client, const RefOptions& options) {
-  try {
-    return send_planned_restoration(client, options);
-  } catch (const Error& error) {
-    if (error.get_code() != ErrorCode::not_found) {
-      throw;
-    }
-  }
-  // Nodes of release 0.3.0 have only this route.
-  return client.call("POST", make_restoration_path(options, "restore-ref", options.change_id));
-}
-
 void restore_ref(AdminClient& client, Console& console, const RefOptions& options) {
   const nlohmann::json result = send_restoration(client, options);
-  // Nodes before release 0.5.0 send no list.
-  for (const nlohmann::json& lock : result.value("changed_locked_files", nlohmann::json::array())) {
+  for (const nlohmann::json& lock : result.at("changed_locked_files")) {
     spdlog::warn(
         "the restoration has changed {}, which is locked by {}. The lock stays; tell its owner, "
         "who may have to submit an edit again",
