@@ -37,5 +37,5 @@ and the catalog are those that the voter has walked. The reverse case, a catalog
 
 Without a table, an attempt reads every commit, tree and manifest of the repository, with a second index in memory. It runs only while a segment is unavailable and there are orphans.
 
-Tests: `tests/cases/known/ks8-*.sh`, and in `test_recovery.py` `test_the_output_of_an_abandoned_merge_replaces_a_lost_segment` and `test_files_outside_the_catalog_*`. The earlier test
+Tests: `merged-copy-is-unreadable-after-recovery`, and in `test_recovery.py` `test_the_output_of_an_abandoned_merge_replaces_a_lost_segment` and `test_files_outside_the_catalog_*`. The earlier test
 that a voter keeps such files now damages them first, since intact ones are imported.

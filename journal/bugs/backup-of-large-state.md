@@ -24,4 +24,4 @@ Raising the limit of one command was rejected: about ten copies of it exist whil
 
 The last command occupies each node's apply thread for as long as it takes to insert the image, and a node briefly holds it twice. Its timeout grows by 2 s for each part.
 
-Tests: `tests/cases/known/ks11-*.sh`, of which the second now also restores and compares all refs, and `RestorePartsTest`. That replaces the unit test of the omission.
+Tests: `backup-fails-above-96-mib-of-refs` and `backup-omits-audit-entries-above-96-mib`, of which the second now also restores and compares all refs, and `RestorePartsTest`. That replaces the unit test of the omission.

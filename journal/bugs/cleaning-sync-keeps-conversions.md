@@ -14,4 +14,4 @@ Files that the configuration includes are not edited, and a linked worktree rese
 
 **Cost.** Two more Git processes for the workspace and each submodule, with `--clean-ignored` only.
 
-**Tests.** `kc18-cleaning-sync-keeps-attributes-of-earlier-job`, and the last two of `test_forced_sync_leftovers.py`. `kc18-cleaning-sync-keeps-driver-of-earlier-job` shows what remains.
+**Tests.** `cleaning-sync-keeps-attributes-of-earlier-job`, and the last two of `test_forced_sync_leftovers.py`. `cleaning-sync-keeps-driver-of-earlier-job` shows what remains.

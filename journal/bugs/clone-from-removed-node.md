@@ -12,4 +12,4 @@ A client cannot tell either case from a harmless one while the node is silent. A
 ## A third proposal
 After a first clone, ask each listed node for its own list, and remember that under its URL. It is sound, since each node speaks only for itself. But it costs every fresh build agent a TLS handshake with up to 31 more nodes, some of them far, and covers neither a node that was down then nor a removed one. It was not built.
 
-The cases `kc27-clone-from-unused-dead-node-fails` and `ks45-clone-from-removed-node-fails` show both failures.
+The cases `clone-from-unused-dead-node-fails` and `clone-from-removed-node-fails` show both failures.

@@ -11,4 +11,4 @@ names the commit to merge and `weir lock --force`. Storing the owner with the re
 
 **Cost.** Such a grant scans the repository's audit log. Cleaning up a former colleague's unmerged branch now takes a forced lock too.
 
-**Tests:** `ks16-deleted-edit-branch-stops-blocking-grants.sh`, `test_lock_routes.py`, `test_lock_model.py`.
+**Tests:** `deleted-edit-branch-stops-blocking-grants.sh`, `test_lock_routes.py`, `test_lock_model.py`.

@@ -28,5 +28,5 @@ Git documents the same hazard for `git gc` in the lending repository. `git clone
 For each eviction that removes something, one bounded search of its file system and of up to 32 other mounts, which wakes sleeping disks. Not measured.
 
 ## Tests
-The case `kc4-evict-damages-reference-clone`, and `test_workspace_loss_windows.py` for bare, partial and dissociated clones. `kc4-evict-damages-distant-reference-clone` has the borrower on another file system, and fails without the second search.
+The case `evict-damages-reference-clone`, and `test_workspace_loss_windows.py` for bare, partial and dissociated clones. `evict-damages-distant-reference-clone` has the borrower on another file system, and fails without the second search.
 `evict-damages-reference-clone-in-other-container` hides that file system from the eviction, and is expected to fail.

@@ -11,4 +11,4 @@ Still open: a library that already has the repository open when the mount's proc
 
 Tests: `test_virtual_index.py`, and the case `libgit2-sees-empty-index-after-killed-sync`.
 
-The case `kc19-library-reads-empty-index-of-killed-mount` shows that. Every path through a dead FUSE connection fails `stat`, and only such a path can write the index on demand. So a fix must write the index in every sync, or [keep the connection](git-skips-files-when-mount-dies.md). Neither was built.
+The case `library-reads-empty-index-of-killed-mount` shows that. Every path through a dead FUSE connection fails `stat`, and only such a path can write the index on demand. So a fix must write the index in every sync, or [keep the connection](git-skips-files-when-mount-dies.md). Neither was built.

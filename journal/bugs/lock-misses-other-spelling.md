@@ -12,4 +12,4 @@ has no test. A grant also compares with the trunk and the own branch, before and
 
 **Cost.** One more seek for each changed path. A second diff runs only if that finds another spelling: the first version always ran it, and failed the bounds of `test_request_cost.py`.
 
-**Tests:** `ks14-*`, `lock-accepts-other-spelling-of-newer-file.sh`, `test_lock_routes.py`.
+**Tests:** `lock-on-new-file-misses-other-spelling`, `lock-accepts-other-spelling-of-newer-file.sh`, `test_lock_routes.py`.

@@ -12,4 +12,4 @@ Git sends nothing for a branch that is up to date, so `-o unlock=PATH` has no ef
 
 **Cost.** One more query for each `weir unlock`.
 
-**Tests:** `kc16-*`, `submit-of-landed-commit-keeps-named-lock.sh`, `test_lock_release.py`.
+**Tests:** `lock-on-full-disk-hides-grant`, `submit-of-landed-commit-keeps-named-lock.sh`, `test_lock_release.py`.

@@ -9,4 +9,4 @@ Refusing locks in an empty repository would not have covered those of earlier re
 
 **Cost.** Until the default branch is set, others cannot merge the owner's edits.
 
-**Tests:** the two `ks15-*` scripts.
+**Tests:** `earlier-branch-name-bypasses-lock-of-earlier-release` and `earlier-branch-name-bypasses-lock`.

@@ -64,7 +64,7 @@ A lone voter with no file whose configuration lists dead voters waits after a re
 This fix caused two bugs: [two locations of the file](two-membership-files.md), and [a deadlock after a power loss](power-loss-while-second-voter-joins.md).
 
 Tests: `test_founder_of_a_grown_cluster_does_not_go_on_alone`, `test_the_last_voter_of_a_reduced_cluster_reboots_unattended`, `test_a_lone_voter_with_a_copied_membership_file_waits_until_it_is_deleted`,
-and `tests/cases/known/ks1-*.sh`, `ks2-*.sh` and `machine-image-of-lone-voter-starts-alone.sh`.
+and `image-of-lone-voter-starts-alone`, `empty-disk-founds-second-cluster` and `machine-image-of-lone-voter-starts-alone.sh`.
 
 ## The fork was sometimes not detected
 

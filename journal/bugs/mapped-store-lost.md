@@ -21,4 +21,4 @@ Still open: `SIGKILL` or a crash of the mount's own process loses stores without
 
 Tests: `test_virtual_mappings.py`, and the four cases `*-mapped-store`.
 
-The case `kc19-killed-mount-loses-mapped-store` shows the `SIGKILL`. The dirty page is only in the kernel, which fails its writeback once the connection has ended. It needs [a process that keeps the connection](git-skips-files-when-mount-dies.md). Periodic writeback would only shorten the window.
+The case `killed-mount-loses-mapped-store` shows the `SIGKILL`. The dirty page is only in the kernel, which fails its writeback once the connection has ended. It needs [a process that keeps the connection](git-skips-files-when-mount-dies.md). Periodic writeback would only shorten the window.

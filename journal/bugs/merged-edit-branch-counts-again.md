@@ -12,4 +12,4 @@ deleted branch, or always if that has expired. It uses the command field of leve
 
 **Cost.** A diff of the changed directories that have records, for each push to the trunk. At first a merged branch was [not protected again](rewound-trunk-forgets-edit-branch.md) if the trunk was rewound.
 
-**Tests:** `ks40-*`, `reverted-replay-revives-edit-branch.sh`, `reused-name-of-abandoned-edit-branch-blocks-lock.sh`, `test_lock_records.py`, `test_lock_model.py`.
+**Tests:** `merged-edit-branch-blocks-lock-again`, `reverted-replay-revives-edit-branch.sh`, `reused-name-of-abandoned-edit-branch-blocks-lock.sh`, `test_lock_records.py`, `test_lock_model.py`.

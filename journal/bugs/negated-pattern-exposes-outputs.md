@@ -10,4 +10,4 @@ Known from the journal. With `!*/` in a `.gitignore`, `git status` listed an out
 
 **What stays.** A negation that names an output by its whole path applies, as its author intends. A build that deletes the added file exposes the outputs until the next sync.
 
-**Cost.** One Git process for each output directory in each sync. **Test.** The case `kc20-negated-pattern-exposes-output-directory`.
+**Cost.** One Git process for each output directory in each sync. **Test.** The case `negated-pattern-exposes-output-directory`.

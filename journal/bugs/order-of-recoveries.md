@@ -34,6 +34,6 @@ What remains: with a clock that is behind, no later `membership_file`, no reacha
 The case `recovery-under-slow-clock-stops-wrong-cluster` shows it, and is expected to fail.
 Two with one number still differ in etcd's cluster id.
 
-Tests: `test_the_recovery_of_an_image_stops_the_voters_of_later_histories`, the two `test_an_image_of_an_*_recovery_stops_no_other_voter`, and `test_a_second_recovery_from_the_same_image`, which no longer deletes `state/`. `tests/cases/known/ks5-*.sh` is the original case.
+Tests: `test_the_recovery_of_an_image_stops_the_voters_of_later_histories`, the two `test_an_image_of_an_*_recovery_stops_no_other_voter`, and `test_a_second_recovery_from_the_same_image`, which no longer deletes `state/`. `image-of-sibling-recovery-stops-healthy-voters` is the original case.
 
 A client whose URL's node was dead used to refuse every node of a second recovery from one backup. By reading, that has ended too: it follows any history of its cluster with a higher number. No test has exactly that case.

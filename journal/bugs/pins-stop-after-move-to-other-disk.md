@@ -25,7 +25,7 @@ Searching in the daemon and in `weir unlock` too: each deleted workspace would d
 With 40 deleted workspaces and 50,000 directories on another file system, the first renewal took 1.3 s. Where their own file system was large too, the nearby searches made it 33 s, against 12 s before the fix; the next renewal took 0.05 s.
 A backup copy on another local disk counts as the moved workspace once the original is gone, and keeps its pins until it is deleted.
 
-**Tests.** `kc35-pins-stop-after-move-to-other-disk` and `test_renewal_follows_moves_between_file_systems_but_no_copy`. Both fail without the fix.
+**Tests.** `pins-stop-after-move-to-other-disk` and `test_renewal_follows_moves_between_file_systems_but_no_copy`. Both fail without the fix.
 
 `registered-id` was first written with the umask, so a group could not write it in a shared repository; `test_a_shared_repository_stays_writable_for_the_group` showed that. It now takes the read and write bits of its directory.
 

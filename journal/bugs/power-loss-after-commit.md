@@ -19,4 +19,4 @@ One flush for each object. A model that reviewed the design measured 600 ms inst
 `core.fsyncMethod=batch` would avoid that, but Git calls it safe only on macOS and Windows.
 
 ## Tests
-`tests/cases/known/kc41-power-loss-after-commit-damages-branch.sh`, and the tests of older workspaces and submodules in `test_local_work_survival.py`.
+`tests/cases/known/power-loss-after-commit-damages-branch.sh`, and the tests of older workspaces and submodules in `test_local_work_survival.py`.

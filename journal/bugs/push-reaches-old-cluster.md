@@ -22,7 +22,7 @@ that would send every client of a fleet to one node, and a far site's across the
 
 One request, and often a connection, for each write. While the node in the URL is silent, each write waits 2 s.
 
-Test: `tests/cases/known/kc1-push-reaches-old-cluster-after-name-moves.sh`.
+Test: `tests/cases/known/push-reaches-old-cluster-after-name-moves.sh`.
 
 `push-reaches-old-cluster-while-moved-name-is-down.sh` shows what remains, and is expected to fail.
 No change to the client or the servers can fix it and keep failover. In that script the name reaches the new cluster only after the push has ended. Until then the client and the old cluster see exactly what they see

@@ -7,4 +7,4 @@
 **Why it stays open.** Pushes commit on any voter, so only a reservation of the branch in the log could hold them back. That needs a lease that ends when its voter fails, and would stop pushes for its duration. It was not tried.
 A rule that permits only submits to the branch avoids the race.
 
-**Test:** `ks50-pushes-starve-long-submit.sh` is expected to fail.
+**Test:** `pushes-starve-long-submit.sh` is expected to fail.

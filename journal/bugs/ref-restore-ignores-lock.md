@@ -13,4 +13,4 @@ each later edit, just when that edit exists only in its owner's workspace.
 **`--change` of an earlier push** therefore still drops later edits of locked files, as it drops every later push: the operator has named the value. It did so without a word. It now names each such file and its owner,
 also in `changed_locked_files` of the JSON result. The locks stay, so nobody else can edit those files, and `weir unlock` sees the dropped edit. Replaying the later pushes would make the command a different one.
 
-**Tests:** `ks16-ref-restore-ignores-lock.sh`, `restore-of-earlier-change-drops-locked-edit.sh`, `test_lock_routes.py`.
+**Tests:** `ref-restore-ignores-lock.sh`, `restore-of-earlier-change-drops-locked-edit.sh`, `test_lock_routes.py`.

@@ -20,7 +20,7 @@ Git still fetches: if a blob is absent, `git diff-tree --shortstat` loads it fro
 
 ## Sparse submodules
 
-At first Git still wrote the files of every sparse submodule, and `kc43-save-is-lost-in-sparse-submodule` lost a save there.
+At first Git still wrote the files of every sparse submodule, and `save-is-lost-in-sparse-submodule` lost a save there.
 
 **Fix.** The checkout gets the submodule's own cone, and plans as it does for a workspace with a profile. It changes no setting and no pattern: a tree that would need `index.sparse` goes to Git, as before.
 The diff that fetches absent blobs would have downloaded those outside the cone too, so in a sparse submodule it names the missing paths, in batches of 64 KiB.

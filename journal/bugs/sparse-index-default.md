@@ -36,5 +36,5 @@ Build agents, which stage nothing, can set `index.sparse=true`. A `tree:0` works
 libgit2 refuses the whole repository. With the sparse index of 0.3.0 it refused only that index, and could read refs and commits.
 
 ## Tests
-`tests/cases/known/kc40-sparse-index-loses-staged-changes.sh`, and the tests of older workspaces, libgit2 and `git status` in `test_local_work_survival.py`.
+`tests/cases/known/sparse-index-loses-staged-changes.sh`, and the tests of older workspaces, libgit2 and `git status` in `test_local_work_survival.py`.
 For the regressions: the two tests of a tree past a limit in `test_limits.py`, and in `tests/cases/client` the scripts `migration-*`, `hydrate-omits-trees-*` and `libgit2-guard-*`.

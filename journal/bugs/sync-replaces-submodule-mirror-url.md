@@ -10,4 +10,4 @@ Known from the journal. If the user's mirror was down or behind, the sync replac
 
 **Cost.** With a mirror that is behind, the sync now fails. So does the first sync after a change of a relative URL that an earlier release or stock Git has configured.
 
-**Tests.** `kc6-unforced-sync-replaces-submodule-mirror-url.sh`, and `test_sync_obstacles.py` for a relative URL.
+**Tests.** `unforced-sync-replaces-submodule-mirror-url.sh`, and `test_sync_obstacles.py` for a relative URL.

@@ -12,7 +12,7 @@ submit after a squash, so a branch does not count if the pushed commits have mad
 
 **Cost.** A few Git processes and a scan for each other worktree.
 
-**Tests:** the two `kc5-*-edit-*-other-*` scripts, `test_lock_release.py`.
+**Tests:** `push-unlock-ignores-edit-on-other-branch` and `unlock-ignores-edit-in-other-worktree`, `test_lock_release.py`.
 
 ## Another workspace on the same machine
 

@@ -18,6 +18,6 @@ The release is decided on the server and the save happens on the client, so some
 
 **Cost.** A second check for each push that may release locks, and two more requests if its pack is large.
 
-**Tests:** the two `kc5-*-during-upload-*` scripts, `test_lock_release.py`.
+**Tests:** `force-push-during-upload-unlocks-edited-file` and `save-during-upload-is-unlocked`, `test_lock_release.py`.
 
 `save-during-last-request-is-unlocked.sh` shows what is open, and is expected to fail.

@@ -1,7 +1,4 @@
-"""Runs each case script in its own network and mount namespaces.
-
-docs/internals/testing.md describes the scripts.
-"""
+"""Runs each case script. docs/internals/testing.md describes them."""
 
 import os
 import subprocess
@@ -13,16 +10,9 @@ from support.programs import PROJECT_ROOT, get_binary_directory
 from support.releases import RELEASE_DIRECTORY
 
 CASE_DIRECTORY = Path(__file__).parent
-SCRIPTS = sorted(path for path in CASE_DIRECTORY.glob("*/*.sh") if path.name != "lib.sh")
+SCRIPTS = sorted(path for path in CASE_DIRECTORY.glob("*/*.sh") if path.parent.name != "lib")
 KNOWN_ISSUE_MARKER = "\n# Known issue"
 WRONG_RESULT_EXIT_CODE = 1
-TIMEOUT_SECONDS = 600
-# The scripts listen below the ephemeral range. Without the PID namespace's first process, the
-# kernel ends all of its other processes.
-NAMESPACE_COMMAND = [
-    *"unshare --net --mount --pid --fork --kill-child --mount-proc bash -c".split(),
-    'ip link set lo up && echo 40000 60000 >/proc/sys/net/ipv4/ip_local_port_range && "$0"; exit',
-]
 
 pytestmark = pytest.mark.skipif(
     not os.environ.get("WEIR_TEST_MOUNTS"), reason="the cases need WEIR_TEST_MOUNTS=1"
@@ -45,7 +35,7 @@ def make_environment(script):
     """Installs the peer programs that `script` names, or skips the test."""
     text = script.read_text()
     search_path = [str(get_binary_directory()), os.environ["PATH"]]
-    environment = {**os.environ, "PYTHONDONTWRITEBYTECODE": "1"}
+    environment = dict(os.environ)
     if "start_minio" in text:
         search_path.append(str(install_or_skip("install-object-store", "minio").parent))
     if "NEWEST_GIT_BIN" in text:
@@ -64,16 +54,16 @@ def make_environment(script):
 @pytest.mark.parametrize("script", [make_parameter(script) for script in SCRIPTS])
 def test_case(script):
     result = subprocess.run(
-        [*NAMESPACE_COMMAND, str(script)],
+        [CASE_DIRECTORY / "run", script],
         cwd=PROJECT_ROOT,
         env=make_environment(script),
         stdin=subprocess.DEVNULL,
         stdout=subprocess.PIPE,
         stderr=subprocess.STDOUT,
         errors="replace",
-        timeout=TIMEOUT_SECONDS,
     )
-    assert "command not found" not in result.stdout, result.stdout
+    for message in ("command not found", "unbound variable"):
+        assert message not in result.stdout, result.stdout
     if result.returncode == WRONG_RESULT_EXIT_CODE and "WRONG: " in result.stdout:
         raise WrongResult(result.stdout)
     assert result.returncode == 0, result.stdout

@@ -3,13 +3,14 @@
 # Trigger: "weir add" of a 1 MiB file on a full disk.
 # Expected: exit code 9, as for a file above 4 MiB.
 # Failure: exit code 2 ("invalid_input").
-. "$(dirname "$(realpath "$0")")/lib.sh"
-start_cluster
+. "$(dirname "$0")/../lib.sh"
+cd "$WORK" || exit 2
+start_dev_cluster 1
 echo 1 >source/file
 commit_source first
 push_source
 mount_file_system disk 32M
-weir -q clone "$REPOSITORY_URL" disk/game || fail_setup clone
+weir -q clone "$REMOTE" disk/game || fail_setup clone
 cd disk/game || exit 2
 head -c 1M /dev/urandom >texture.png
 sync -f .

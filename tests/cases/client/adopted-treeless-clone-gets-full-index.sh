@@ -3,15 +3,16 @@
 # Trigger: `git clone --filter=tree:0 --sparse`, `weir adopt`, and a sync with a profile.
 # Expected: a sparse index, as in release 0.3.0. Failure: a full index, so every sync fetches the trees outside the profile.
 # CONTROL=1 clones without --sparse.
-source "$(dirname "$0")/lib.sh"
-start_cluster
+. "$(dirname "$0")/../lib.sh"
+cd "$WORK" || exit 2
+start_dev_cluster 1
 mkdir -p source/in source/out/level
 echo 1 | tee source/in/file >source/out/level/file
 commit_source first
 push_source
 options=(--sparse)
 [ "$CONTROL" = 0 ] || options=()
-git clone -q --filter=tree:0 "${options[@]}" "$REPOSITORY_URL" workspace || fail_setup clone
+git clone -q --filter=tree:0 "${options[@]}" "$REMOTE" workspace || fail_setup clone
 echo in >directories
 cd workspace || fail_setup cd
 weir -q adopt && weir -q sync --sparse-file ../directories || fail_setup sync

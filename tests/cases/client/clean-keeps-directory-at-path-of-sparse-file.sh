@@ -3,15 +3,16 @@
 # Trigger: a job writes tools/sdk/output.o. In the commit, tools/sdk is a symbolic link outside the profile. The control writes tools/other/output.o.
 # Expected: the forced sync removes the untracked file.
 # Failure: it exits with 0 and the file stays, also in later syncs. "git status" shows tools/sdk as deleted, and "weir verify --clean" exits with 3.
-. "$(dirname "$(realpath "$0")")/lib.sh"
-start_cluster
+. "$(dirname "$0")/../lib.sh"
+cd "$WORK" || exit 2
+start_dev_cluster 1
 mkdir source/src source/tools
 echo 1 >source/src/main.c
 ln -s sdk-2.0 source/tools/sdk
 commit_source first
 push_source
 echo src >sparse-file
-weir -q clone "$REPOSITORY_URL" game --sparse-file sparse-file || fail_setup clone
+weir -q clone "$REMOTE" game --sparse-file sparse-file || fail_setup clone
 cd game || exit 2
 if [ "$CONTROL" = 1 ]; then output_directory=tools/other; else output_directory=tools/sdk; fi
 mkdir -p $output_directory

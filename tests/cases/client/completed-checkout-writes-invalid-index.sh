@@ -4,12 +4,13 @@
 #          "weir status" then completes the checkout. In the control the staged file is "notes".
 # Expected: a valid index, or a refusal.
 # Failure: the index has both "docs" and "docs/index", so "git commit" and "git stash" fail.
-. "$(dirname "$(realpath "$0")")/lib.sh"
-start_cluster
+. "$(dirname "$0")/../lib.sh"
+cd "$WORK" || exit 2
+start_dev_cluster 1
 echo 1 >source/file
 commit_source first
 push_source
-weir -q clone "$REPOSITORY_URL" game || fail_setup clone
+weir -q clone "$REMOTE" game || fail_setup clone
 mkdir source/docs
 echo 2 >source/docs/index
 commit_source second

@@ -4,15 +4,16 @@
 #          A sync then checks that blob out from .git.
 # Expected: the sync fetches the blob again, or fails.
 # Failure: it exits with 0, and the file has another file's content. Unless its index entry is racily clean, "git status" reports no change.
-. "$(dirname "$(realpath "$0")")/lib.sh"
-start_cluster
+. "$(dirname "$0")/../lib.sh"
+cd "$WORK" || exit 2
+start_dev_cluster 1
 echo 1 >source/README
 commit_source first
 git -C source branch old
 for index in $(seq 200); do seq "$index" $((index + index % 50)) >"source/asset$index.meta"; done
 commit_source second
 push_source main old
-weir -q clone "$REPOSITORY_URL" game && weir -q -C game sync old || fail_setup clone
+weir -q clone "$REMOTE" game && weir -q -C game sync old || fail_setup clone
 cd game || exit 2
 [ "$CONTROL" = 1 ] || python3 - "$(git rev-parse main:asset1.meta)" <<'END' || fail_setup "no bit flip leads to another entry"
 import glob, os, struct, sys

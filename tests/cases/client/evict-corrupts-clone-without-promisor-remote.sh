@@ -3,12 +3,13 @@
 # Trigger: "weir sync" and then "weir evict" in a full clone that stock Git made. The control runs "weir adopt" first.
 # Expected: "weir evict" refuses, or Git can still read every version.
 # Failure: it deletes blobs although no remote is a promisor. "git show", "git checkout", "git fsck" and "git gc" fail, and "weir verify" exits with 0.
-. "$(dirname "$(realpath "$0")")/lib.sh"
-start_cluster
+. "$(dirname "$0")/../lib.sh"
+cd "$WORK" || exit 2
+start_dev_cluster 1
 echo 1 >source/file
 commit_source 1
 push_source
-git clone -q "$REPOSITORY_URL" game || fail_setup clone
+git clone -q "$REMOTE" game || fail_setup clone
 cd game || exit 2
 [ "$CONTROL" != 1 ] || weir -q adopt || fail_setup adopt
 for index in 2 3; do

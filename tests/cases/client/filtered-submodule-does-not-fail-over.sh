@@ -3,15 +3,12 @@
 # Trigger: with clone.filterSubmodules, the URL's voter is killed, and a sync needs a submodule commit that is stored without its blobs.
 # Expected: exit code 0. Failure: exit code 9 ("cannot write the files"), also with --force, although two of three voters serve.
 # CONTROL=1 leaves out clone.filterSubmodules. UNFORCED=1 leaves out --force.
-source "$(dirname "$0")/lib.sh"
-port=${BASE_PORT:-16100}
-REPOSITORY_URL=http://127.0.0.1:$port/game.git
-weir-server dev-cluster --dir cluster --voters 3 --no-auth --repo game --base-port "$port" >cluster.log 2>&1 &
-CLUSTER_PID=$!
-wait_until 40 grep -q 'is ready' cluster.log || fail_setup cluster
+. "$(dirname "$0")/../lib.sh"
+cd "$WORK" || exit 2
+start_dev_cluster 3
 git init -q library
 git -C source config -f .gitmodules submodule.library.path library
-git -C source config -f .gitmodules submodule.library.url "$REPOSITORY_URL"
+git -C source config -f .gitmodules submodule.library.url "$REMOTE"
 git -C source add .gitmodules
 for version in 1 2; do
   echo "version $version" >library/file
@@ -20,10 +17,10 @@ for version in 1 2; do
   git -C source commit -qm "$version" || fail_setup commit
 done
 push_source
-git -C library push -q "$REPOSITORY_URL" main:library || fail_setup push
+git -C library push -q "$REMOTE" main:library || fail_setup push
 [ "$CONTROL" != 0 ] || git config --global clone.filterSubmodules true
-weir -q clone --recurse-submodules "$REPOSITORY_URL" workspace || fail_setup clone
-kill -KILL "$(ss -ltnpH "sport = :$port" | grep -o 'pid=[0-9]*' | head -n 1 | cut -d= -f2)" || fail_setup kill
+weir -q clone --recurse-submodules "$REMOTE" workspace || fail_setup clone
+kill -KILL "$(ss -ltnpH "sport = :$PORT" | grep -o 'pid=[0-9]*' | head -n 1 | cut -d= -f2)" || fail_setup kill
 cd workspace || fail_setup cd
 wait_until 20 weir fetch || fail_setup "no failover of the superproject"
 options=(--force)

@@ -4,14 +4,15 @@
 # fsmonitor--daemon leaves. With DEEP=1 the files are real, and it has a path of more than 4,096 bytes instead.
 # Expected: exit code 0 and the new file, as in 0.3.0. Failure: every forced sync fails; in a mount each leaves a partial copy.
 # CONTROL=1 leaves out the socket or the long path.
-source "$(dirname "$0")/lib.sh"
-start_cluster
+. "$(dirname "$0")/../lib.sh"
+cd "$WORK" || exit 2
+start_dev_cluster 1
 echo 1 >source/file
 commit_source first
 push_source
 options=(--virtual)
 [ "${DEEP:-0}" = 0 ] || options=()
-weir -q clone "${options[@]}" "$REPOSITORY_URL" workspace || fail_setup clone
+weir -q clone "${options[@]}" "$REMOTE" workspace || fail_setup clone
 echo 2 >source/tool
 commit_source second
 push_source

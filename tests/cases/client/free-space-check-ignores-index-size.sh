@@ -4,8 +4,9 @@
 #          With CAUSE=directories the commit adds 1,000 directories instead, and with CAUSE=encoding a UTF-16 file.
 # Expected: the sync succeeds, or exits with 9 and changes no file.
 # Failure: it rewrites the files and then exits with 9. HEAD and the index are old, so Git shows the commit's changes as local edits.
-. "$(dirname "$(realpath "$0")")/lib.sh"
-start_cluster
+. "$(dirname "$0")/../lib.sh"
+cd "$WORK" || exit 2
+start_dev_cluster 1
 cause=${CAUSE:-index}
 echo 1 >source/a.txt
 if [ "$cause" = index ]; then
@@ -18,7 +19,7 @@ fi
 commit_source first
 push_source
 mount_file_system disk 64M
-weir -q clone "$REPOSITORY_URL" disk/game || fail_setup clone
+weir -q clone "$REMOTE" disk/game || fail_setup clone
 echo 2 >source/a.txt
 free_kibibytes=600
 if [ "$cause" = directories ]; then

@@ -5,17 +5,18 @@
 # Expected: the history stays, as in a shallow clone by stock Git.
 # Failure: Git stores the older commits outside the promisor packs and below promisor commits, so "git gc" deletes them.
 #         "weir verify" exits with 8, and "git log --raw" fails offline.
-. "$(dirname "$(realpath "$0")")/lib.sh"
-start_cluster
+. "$(dirname "$0")/../lib.sh"
+cd "$WORK" || exit 2
+start_dev_cluster 1
 for index in $(seq 5); do
   echo "$index" >source/file
   commit_source "$index"
 done
 push_source
 if [ "${ORIGIN:-clone}" = adopt ]; then
-  git clone -q --depth 1 "$REPOSITORY_URL" game && weir -q -C game adopt || fail_setup adopt
+  git clone -q --depth 1 "$REMOTE" game && weir -q -C game adopt || fail_setup adopt
 else
-  weir -q clone "$REPOSITORY_URL" game --depth 1 --filter none || fail_setup clone
+  weir -q clone "$REMOTE" game --depth 1 --filter none || fail_setup clone
 fi
 echo 6 >source/file
 commit_source 6
@@ -27,7 +28,7 @@ $program fetch -q --unshallow && [ "$(git rev-list --count HEAD)" = 6 ] || fail_
 gc_output=$(git gc -q --prune=now 2>&1)
 verify_output=$(weir verify 2>&1)
 verify_status=$?
-stop_cluster
+stop_dev_cluster
 commit_count=$(git log --raw --oneline 2>/dev/null | grep -c ^:)
 [ $verify_status = 0 ] && [ "$commit_count" = 6 ] ||
   report_wrong "git log --raw shows $commit_count of 6 commits offline; weir verify exited with $verify_status: $verify_output; git gc printed: $gc_output"

@@ -4,14 +4,15 @@
 #          Git 2.56 then also asks for merged blobs that it has just written, as in any partial clone. The control hydrates first.
 # Expected: the merge succeeds. git-remote-weir sees that these blobs are stored.
 # Failure: git-remote-weir takes the request for a refetch and sends them to the server: "object ... is not in the repository".
-. "$(dirname "$(realpath "$0")")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+cd "$WORK" || exit 2
 [ -x "${NEWEST_GIT_BIN:-}/git" ] || fail_setup "NEWEST_GIT_BIN has no git"
 PATH=$NEWEST_GIT_BIN:$PATH
-start_cluster
+start_dev_cluster 1
 for index in $(seq 100); do seq "$index" $((index + 30)) >"source/file$index"; done
 commit_source first
 push_source
-weir -q clone "$REPOSITORY_URL" game || fail_setup clone
+weir -q clone "$REMOTE" game || fail_setup clone
 for index in $(seq 100); do echo theirs >>"source/file$index"; done
 echo new >source/new-file
 commit_source second

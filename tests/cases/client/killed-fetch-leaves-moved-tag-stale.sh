@@ -4,13 +4,14 @@
 #          With FAULT=lock there is no kill: a "weir fetch" fails once on a lock file of Git.
 # Expected: the repeated "weir fetch" moves the tag, and "weir sync nightly" checks out its new value.
 # Failure: the tag keeps its old value in every later fetch, which exits with 0, and "weir sync nightly" exits with 3.
-. "$(dirname "$(realpath "$0")")/lib.sh"
-start_cluster
+. "$(dirname "$0")/../lib.sh"
+cd "$WORK" || exit 2
+start_dev_cluster 1
 echo 1 >source/file
 commit_source first
 git -C source tag nightly
 push_source main nightly
-weir -q clone "$REPOSITORY_URL" game || fail_setup clone
+weir -q clone "$REMOTE" game || fail_setup clone
 echo 2 >source/file
 commit_source second
 git -C source tag -f nightly >/dev/null

@@ -4,14 +4,15 @@
 #          after it has stored the commits between them and before it updates .git/shallow, and is repeated.
 # Expected: Git finds the old value of release in the history of the new one.
 # Failure: the descendant stays in .git/shallow although its parents are stored. "git log" ends there, and "git merge-base" finds nothing.
-. "$(dirname "$(realpath "$0")")/lib.sh"
-start_cluster
+. "$(dirname "$0")/../lib.sh"
+cd "$WORK" || exit 2
+start_dev_cluster 1
 for index in $(seq 300); do
   printf 'commit refs/heads/main\ncommitter t <t@example.invalid> %d +0000\ndata 0\nM 644 inline file\ndata <<END\n%d\nEND\n' $((1700000000 + index)) "$index"
 done | git -C source fast-import --quiet
 old_commit=$(git -C source rev-parse main~295)
 push_source "$old_commit:refs/heads/main" "$old_commit:refs/heads/release"
-weir -q clone "$REPOSITORY_URL" game --depth 1 && weir -q -C game sync release || fail_setup clone
+weir -q clone "$REMOTE" game --depth 1 && weir -q -C game sync release || fail_setup clone
 push_source main:release
 cd game || exit 2
 weir -q sync --force "$(git -C ../source rev-parse main)" || fail_setup "forced sync"

@@ -3,8 +3,9 @@
 # Trigger: the first command after the upgrade runs in a linked worktree whose HEAD lacks that directory.
 # Expected: `git status` works in the main worktree. Failure: the shared index.sparse is removed, and Git expands 2^40 paths until memory is exhausted.
 # CONTROL=1 runs the first command in the main worktree.
-source "$(dirname "$0")/lib.sh"
-start_cluster
+. "$(dirname "$0")/../lib.sh"
+cd "$WORK" || exit 2
+start_dev_cluster 1
 make_tree() { printf '040000 tree %s\t%s\n' "$@" | git -C source mktree; }
 mkdir source/in
 echo 1 >source/in/file
@@ -14,7 +15,7 @@ large_tree=$tree
 for _ in $(seq 40); do large_tree=$(make_tree "$large_tree" a "$large_tree" b); done
 push_source "$(git -C source commit-tree -m large -p HEAD "$(make_tree "$tree" in "$large_tree" out)"):refs/heads/main"
 echo in >directories
-weir -q clone --sparse-file directories "$REPOSITORY_URL" workspace || fail_setup clone
+weir -q clone --sparse-file directories "$REMOTE" workspace || fail_setup clone
 git -C workspace worktree add -q --detach ../linked HEAD~ || fail_setup worktree
 git -C workspace config advice.sparseIndexExpanded false # As release 0.3.0 does.
 directory=linked

@@ -2,16 +2,17 @@
 # Trigger: 30 local branches are pinned, the identity's quota is full, and 40 further branches lose their base.
 # Expected: the 30 pins are renewed. The defect: after 32 refusals whole batches are given up, renewals included, in the same order each time.
 # CONTROL=1 has one further branch.
-source "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+cd "$WORK" || exit 2
 export GIT_AUTHOR_DATE='1700000000 +0000' GIT_COMMITTER_DATE='1700000000 +0000'
-start_cluster
+start_dev_cluster 1
 echo 1 >source/file
 commit_source first
 for index in $(seq 1040); do
   printf 'commit refs/heads/topic-%d\ncommitter T <t@example.invalid> %d +0000\ndata 0\nfrom refs/heads/main^0\n' "$index" "$index"
 done | git -C source fast-import --quiet
 push_source 'refs/heads/*'
-weir clone -q "$REPOSITORY_URL" workspace && cd workspace || fail_setup clone
+weir clone -q "$REMOTE" workspace && cd workspace || fail_setup clone
 mapfile -t ids < <(seq -f origin/topic-%g 1040 | xargs git rev-parse)
 mapfile -t deletions < <(seq -f :topic-%g 1040)
 push_source "${deletions[@]}"

@@ -3,15 +3,16 @@
 # Trigger: in a workspace with no local commit, the user creates a branch and a tag. `weir fetch` exits with 0, and the power fails. The file system is ext4.
 # Expected: both exist. Actual: both files are empty, HEAD names a broken ref, and `weir status` exits with 8.
 # CONTROL=1 makes a local commit first.
-source "$(dirname "$0")/lib.sh"
-start_cluster
+. "$(dirname "$0")/../lib.sh"
+cd "$WORK" || exit 2
+start_dev_cluster 1
 echo 1 >source/file
 commit_source first
 push_source
 mount_file_system disk 64M
 git config --global weir.cacheSize 0
 git config --global maintenance.auto false
-weir -q clone "$REPOSITORY_URL" disk/workspace || fail_setup clone
+weir -q clone "$REMOTE" disk/workspace || fail_setup clone
 cd disk/workspace || fail_setup cd
 [ "$CONTROL" = 0 ] || git commit -q --allow-empty -m work
 sync -f .
@@ -19,7 +20,7 @@ git checkout -qb feature
 git tag milestone
 commit=$(git rev-parse HEAD)
 weir -q fetch || fail_setup fetch
-cd "$WORK_DIRECTORY" || fail_setup cd
+cd "$WORK" || fail_setup cd
 # FS_IOC_SHUTDOWN with the flag NOLOGFLUSH discards whatever is not on disk.
 python3 -c 'import fcntl, os, struct; fcntl.ioctl(os.open("disk", os.O_RDONLY), 0x8004587D, struct.pack("I", 2))' || fail_setup shutdown
 wait_until 20 umount disk || fail_setup umount

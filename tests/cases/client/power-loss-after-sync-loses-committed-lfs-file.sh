@@ -3,8 +3,9 @@
 # Trigger: a file of Git LFS, which is on disk, is committed on a branch. `weir sync main` exits with 0, and the power fails.
 # Expected: the branch still has the file's content. Actual: the removal and the commit are durable, and the object in .git/lfs is gone.
 # CONTROL=1 stores the file without Git LFS.
-source "$(dirname "$0")/lib.sh"
-start_cluster
+. "$(dirname "$0")/../lib.sh"
+cd "$WORK" || exit 2
+start_dev_cluster 1
 git lfs install --skip-repo >/dev/null || fail_setup "git-lfs is absent"
 [ "$CONTROL" = 1 ] || echo '*.psd filter=lfs diff=lfs merge=lfs -text' >source/.gitattributes
 echo 1 >source/file
@@ -12,7 +13,7 @@ commit_source first
 push_source
 mount_file_system disk 64M
 git config --global weir.cacheSize 0
-weir -q clone "$REPOSITORY_URL" disk/workspace || fail_setup clone
+weir -q clone "$REMOTE" disk/workspace || fail_setup clone
 head -c 300000 /dev/urandom >expected
 git -C disk/workspace checkout -qb art
 cp expected disk/workspace/hero.psd

@@ -3,8 +3,9 @@
 # Trigger: `git gc` has packed the refs, `weir sync` exits with 0, and the power fails. The file system is XFS.
 # Expected: the local branch and tag exist. Actual: packed-refs has no content, so every packed ref is lost, also those that were on disk long before.
 # CONTROL=1 leaves out `git gc`.
-source "$(dirname "$0")/lib.sh"
-start_cluster
+. "$(dirname "$0")/../lib.sh"
+cd "$WORK" || exit 2
+start_dev_cluster 1
 echo 1 >source/file
 commit_source first
 push_source
@@ -12,9 +13,8 @@ mkdir disk
 truncate -s 320M disk.image
 mkfs.xfs -q disk.image || fail_setup mkfs.xfs
 mount -o loop disk.image disk || fail_setup mount
-MOUNT_POINTS+=("$WORK_DIRECTORY/disk")
 git config --global weir.cacheSize 0
-weir -q clone "$REPOSITORY_URL" disk/workspace || fail_setup clone
+weir -q clone "$REMOTE" disk/workspace || fail_setup clone
 git -C disk/workspace checkout -qb feature
 echo work >disk/workspace/file
 git -C disk/workspace commit -qam work || fail_setup commit

@@ -3,18 +3,19 @@
 # Trigger: the user commits in a submodule and records that commit in the workspace. `weir sync` exits with 0, and the power fails. The file system is ext4.
 # Expected: both commits exist. Actual: the workspace's commit is durable, and names a commit of the submodule that is lost.
 # CONTROL=1 passes --recurse-submodules, which flushes the whole file system.
-source "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+cd "$WORK" || exit 2
 git config --global protocol.file.allow always
-start_cluster
+start_dev_cluster 1
 git init -q library
 git -C library commit -q --allow-empty -m first
-git -C source submodule -q add "$WORK_DIRECTORY/library" library || fail_setup "submodule add"
+git -C source submodule -q add "$WORK/library" library || fail_setup "submodule add"
 commit_source first
 push_source
 mount_file_system disk 64M
 git config --global weir.cacheSize 0
 git config --global maintenance.auto false
-weir -q clone --recurse-submodules "$REPOSITORY_URL" disk/workspace || fail_setup clone
+weir -q clone --recurse-submodules "$REMOTE" disk/workspace || fail_setup clone
 cd disk/workspace || fail_setup cd
 git -C library checkout -qb feature
 echo work >library/file
@@ -25,7 +26,7 @@ git commit -qam "Update the library" || fail_setup commit
 options=()
 [ "$CONTROL" = 0 ] || options=(--recurse-submodules)
 weir -q sync "${options[@]}" 2>/dev/null || fail_setup sync
-cd "$WORK_DIRECTORY" || fail_setup cd
+cd "$WORK" || fail_setup cd
 # FS_IOC_SHUTDOWN with the flag NOLOGFLUSH discards whatever is not on disk.
 python3 -c 'import fcntl, os, struct; fcntl.ioctl(os.open("disk", os.O_RDONLY), 0x8004587D, struct.pack("I", 2))' || fail_setup shutdown
 wait_until 20 umount disk || fail_setup umount

@@ -3,15 +3,16 @@
 # Trigger: "weir push -f origin COMMIT:nightly", where the server has the tag "nightly". The control runs "git push".
 # Expected: the tag moves, as with Git, or the command fails.
 # Failure: it exits with 0, the tag stays, and a branch "nightly" appears. "weir sync nightly" then exits with 2 for everyone.
-. "$(dirname "$(realpath "$0")")/lib.sh"
-start_cluster
+. "$(dirname "$0")/../lib.sh"
+cd "$WORK" || exit 2
+start_dev_cluster 1
 echo 1 >source/file
 commit_source first
 git -C source tag nightly
 echo 2 >source/file
 commit_source second
 push_source main nightly
-weir -q clone "$REPOSITORY_URL" game || fail_setup clone
+weir -q clone "$REMOTE" game || fail_setup clone
 cd game || exit 2
 commit=$(git rev-parse HEAD)
 if [ "$CONTROL" = 1 ]; then program=git; else program=weir; fi

@@ -2,8 +2,9 @@
 # Trigger: a workspace with two further promisor remotes fetches only a release tag of one, merges it, and pushes.
 # Expected: the push succeeds. The defect: "refers to the missing blob", since no remote-tracking ref of that remote reaches the blobs.
 # CONTROL=1 pushes from a plain partial clone.
-source "$(dirname "$0")/lib.sh"
-start_cluster
+. "$(dirname "$0")/../lib.sh"
+cd "$WORK" || exit 2
+start_dev_cluster 1
 echo 1 >source/file
 commit_source first
 push_source
@@ -17,9 +18,9 @@ create_vendor() { # create_vendor NAME: a repository with three commits and the 
 }
 create_vendor engine
 create_vendor audio
-if [ "$CONTROL" = 1 ]; then git clone -q --filter=blob:none "$REPOSITORY_URL" workspace; else weir clone -q "$REPOSITORY_URL" workspace; fi || fail_setup clone
+if [ "$CONTROL" = 1 ]; then git clone -q --filter=blob:none "$REMOTE" workspace; else weir clone -q "$REMOTE" workspace; fi || fail_setup clone
 cd workspace || exit 2
-for name in engine audio; do git remote add $name "file://$WORK_DIRECTORY/$name"; done
+for name in engine audio; do git remote add $name "file://$WORK/$name"; done
 git fetch -q --filter=blob:none audio && git fetch -q --filter=blob:none engine tag engine-release || fail_setup fetch
 git merge -q --allow-unrelated-histories -m merge engine-release 2>/dev/null || fail_setup merge
 output=$(git push origin main 2>&1) || report_wrong "git push failed: $output"

@@ -3,8 +3,9 @@
 # Trigger: "weir push" of a branch whose base has expired and has a file outside the profile. The control keeps the base's branch.
 # Expected: exit code 5, with the path art/base.txt.
 # Failure: exit code 3 ("conflict"), and a message with only the ids of a tree and a blob.
-. "$(dirname "$(realpath "$0")")/lib.sh"
-start_cluster --retention 4s
+. "$(dirname "$0")/../lib.sh"
+cd "$WORK" || exit 2
+start_dev_cluster 1 --retention 4s
 mkdir source/src source/art
 echo 1 >source/src/a.c
 echo 1 >source/art/a.png
@@ -15,7 +16,7 @@ echo base >source/art/base.txt
 commit_source base
 push_source base
 echo src >sparse-file
-weir -q clone "$REPOSITORY_URL" game --sparse-file sparse-file --branch base || fail_setup clone
+weir -q clone "$REMOTE" game --sparse-file sparse-file --branch base || fail_setup clone
 cd game || exit 2
 git switch -qc topic
 echo 2 >src/a.c

@@ -4,8 +4,9 @@
 # Expected: after the maintenance, .git has none of the 10 replaced versions.
 # Failure: the fetch has merged the files' packs into one, which the eviction of large files skips. The replaced versions stay until the small blobs have doubled.
 #         The script needs 1.5 GB of disk space.
-. "$(dirname "$(realpath "$0")")/lib.sh"
-start_cluster
+. "$(dirname "$0")/../lib.sh"
+cd "$WORK" || exit 2
+start_dev_cluster 1
 commit_files() { # commit_files COUNT: each file has 8 MiB, of which 1.1 MiB are incompressible.
   {
     printf 'commit refs/heads/main\ncommitter t <t@example.invalid> 1700000000 +0000\ndata 0\n'
@@ -16,10 +17,10 @@ commit_files() { # commit_files COUNT: each file has 8 MiB, of which 1.1 MiB are
       head -c $(((8192 - 1100) << 10)) /dev/zero
     done
   } | git -C source -c pack.compression=1 fast-import --quiet --depth=0
-  git -C source -c pack.window=0 push -q "$REPOSITORY_URL" main || fail_setup push
+  git -C source -c pack.window=0 push -q "$REMOTE" main || fail_setup push
 }
 commit_files $((140 - 40 * CONTROL))
-weir -q clone "$REPOSITORY_URL" game || fail_setup clone
+weir -q clone "$REMOTE" game || fail_setup clone
 sleep 3
 echo 'commit refs/heads/other
 committer t <t@example.invalid> 1700000000 +0000

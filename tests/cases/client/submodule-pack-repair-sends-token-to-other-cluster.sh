@@ -3,36 +3,18 @@
 # Trigger: a submodule is a partial clone of another cluster, and one byte of a blob in its pack is damaged. An unforced sync needs that blob.
 # Expected: the other cluster never receives WEIR_TOKEN. The sync may fail.
 # Failure: weir downloads the blob again, and sends WEIR_TOKEN there. CONTROL=1 leaves the pack intact.
-set -u
-CONTROL=${CONTROL:-0}
-WORK_DIRECTORY=$(mktemp -d)
-cd "$WORK_DIRECTORY" || exit 2
-mkdir -m 700 run
-export HOME=$WORK_DIRECTORY XDG_CACHE_HOME=$WORK_DIRECTORY/cache XDG_STATE_HOME=$WORK_DIRECTORY/state
-export XDG_RUNTIME_DIR=$WORK_DIRECTORY/run GIT_TERMINAL_PROMPT=0
-unset WEIR_TOKEN XDG_CONFIG_HOME
-git config --global user.name t
-git config --global user.email t@example.invalid
-git config --global init.defaultBranch main
-fail_setup() { echo "SETUP: $*"; exit 2; }
-report_wrong() { echo "WRONG: $*" | tr '\n' ' '; echo; exit 1; }
-PORT=${BASE_PORT:-24100}
-CLUSTER_URL=http://127.0.0.1:$PORT
-weir-server dev-cluster --dir "$WORK_DIRECTORY/cluster" --voters 1 --no-auth --repo game --repo library --base-port "$PORT" >cluster.log 2>&1 &
-PROCESS_IDS=($!)
-trap '{ cd /; timeout 9 weir unmount "$WORK_DIRECTORY/mount"; timeout 5 weir daemon stop; kill "${PROCESS_IDS[@]}"; wait; rm -rf "$WORK_DIRECTORY"; } >/dev/null 2>&1' EXIT
-for _ in $(seq 900); do grep -q 'is ready' cluster.log && break; sleep .1; done
-grep -q 'is ready' cluster.log || fail_setup "$(cat cluster.log)"
-git init -q source
+. "$(dirname "$0")/../lib.sh"
+cd "$WORK" || exit 2
+start_dev_cluster 1 --repo library
 git init -q library
 git -C source config -f .gitmodules submodule.library.path library
 git -C source config -f .gitmodules submodule.library.url "${LIBRARY_URL:-../library.git}"
 # Commits the files of library/, and pushes that commit and a gitlink to it.
 push_version() {
   { git -C library add -A && git -C library commit -qm "$1" &&
-    git -C library push -q --no-verify "$CLUSTER_URL/library.git" main &&
+    git -C library push -q --no-verify "$WEIR_URL/library.git" main &&
     git -C source update-index --add --cacheinfo "160000,$(git -C library rev-parse HEAD),library" .gitmodules &&
-    git -C source commit -qm "$1" && git -C source push -q --no-verify "$CLUSTER_URL/game.git" main; } >push.log 2>&1 || fail_setup "push of $1: $(cat push.log)"
+    git -C source commit -qm "$1" && git -C source push -q --no-verify "$WEIR_URL/game.git" main; } >push.log 2>&1 || fail_setup "push of $1: $(cat push.log)"
 }
 # The submodule's server is another origin. It asks for a token as a node does, and logs each one.
 cat >proxy.py <<'PYTHON'
@@ -59,16 +41,15 @@ print("ready", flush=True)
 server.serve_forever()
 PYTHON
 python3 proxy.py "$PORT" >proxy.log 2>&1 &
-PROCESS_IDS+=($!)
-for _ in $(seq 300); do grep -q ready proxy.log && break; sleep .1; done
+wait_until 30 grep -q ready proxy.log || fail_setup "no proxy"
 git config --global credential.helper store
-echo "http://weir:library-token@127.0.0.1:$((PORT + 50))" >.git-credentials
+echo "http://weir:library-token@127.0.0.1:$((PORT + 50))" >"$HOME/.git-credentials"
 git -C source config -f .gitmodules submodule.library.url "http://127.0.0.1:$((PORT + 50))/library.git"
 export WEIR_TOKEN=game-token
 git config --global clone.filterSubmodules true
 head -c 100000 /dev/urandom >library/art.bin
 push_version 1
-weir -q clone --recurse-submodules "$CLUSTER_URL/game.git" workspace || fail_setup clone
+weir -q clone --recurse-submodules "$WEIR_URL/game.git" workspace || fail_setup clone
 cp library/art.bin library/copy.bin
 push_version 2
 if [ "$CONTROL" != 1 ]; then

@@ -3,39 +3,21 @@
 # Trigger: a commit of a submodule replaces a directory with a file or a symbolic link. There is no local work.
 # Expected: "weir sync --recurse-submodules" exits with 0, and the submodule is clean at the new commit.
 # Failure: every attempt exits with 3. The submodule has the new files and index, and the old HEAD.
-set -u
-CONTROL=${CONTROL:-0}
-WORK_DIRECTORY=$(mktemp -d)
-cd "$WORK_DIRECTORY" || exit 2
-mkdir -m 700 run
-export HOME=$WORK_DIRECTORY XDG_CACHE_HOME=$WORK_DIRECTORY/cache XDG_STATE_HOME=$WORK_DIRECTORY/state
-export XDG_RUNTIME_DIR=$WORK_DIRECTORY/run GIT_TERMINAL_PROMPT=0
-unset WEIR_TOKEN XDG_CONFIG_HOME
-git config --global user.name t
-git config --global user.email t@example.invalid
-git config --global init.defaultBranch main
-git config --global protocol.file.allow always
-fail_setup() { echo "SETUP: $*"; exit 2; }
-report_wrong() { echo "WRONG: $*" | tr '\n' ' '; echo; exit 1; }
-PORT=${BASE_PORT:-24100}
-REPOSITORY_URL=http://127.0.0.1:$PORT/game.git
-weir-server dev-cluster --dir "$WORK_DIRECTORY/cluster" --voters 1 --no-auth --repo game --base-port "$PORT" >cluster.log 2>&1 &
-CLUSTER_PID=$!
-trap '{ cd /; timeout 5 weir daemon stop; kill "$CLUSTER_PID"; wait "$CLUSTER_PID"; rm -rf "$WORK_DIRECTORY"; } >/dev/null 2>&1' EXIT
-for _ in $(seq 600); do grep -q 'is ready' cluster.log && break; sleep .1; done
-grep -q 'is ready' cluster.log || fail_setup "$(cat cluster.log)"
+. "$(dirname "$0")/../lib.sh"
+configure_git protocol.file.allow=always
+cd "$WORK" || exit 2
+start_dev_cluster 1
 git init -q lib
 mkdir lib/include lib/src
 echo 1 >lib/include/a.h
 echo 1 >lib/src/a.h
 { git -C lib add -A && git -C lib commit -qm first; } || fail_setup "first commit of lib"
-git init -q source
-{ git -C source submodule -q add "$PWD/lib" lib && git -C source commit -qm first && git -C source push -q "$REPOSITORY_URL" main; } || fail_setup "first push"
-weir -q clone --recurse-submodules "$REPOSITORY_URL" game || fail_setup clone
+{ git -C source submodule -q add "$PWD/lib" lib && git -C source commit -qm first && git -C source push -q "$REMOTE" main; } || fail_setup "first push"
+weir -q clone --recurse-submodules "$REMOTE" game || fail_setup clone
 git -C lib rm -rq include
 if [ "$CONTROL" = 1 ]; then ln -s src lib/headers; else ln -s src lib/include; fi
 { git -C lib add -A && git -C lib commit -qm second && git -C source/lib pull -q; } || fail_setup "second commit of lib"
-{ git -C source commit -qam second && git -C source push -q "$REPOSITORY_URL" main; } || fail_setup "second push"
+{ git -C source commit -qam second && git -C source push -q "$REMOTE" main; } || fail_setup "second push"
 cd game || exit 2
 weir -q sync --recurse-submodules >/dev/null 2>&1
 output=$(weir -q sync --recurse-submodules 2>&1) ||

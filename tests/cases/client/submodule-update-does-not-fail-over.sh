@@ -3,20 +3,17 @@
 # Trigger: a submodule has a relative URL on the same cluster, and the one of three voters that is in the URL is killed.
 # Expected: `weir sync --recurse-submodules` succeeds. Actual: HEAD moves, and the command exits with 3 (conflict), also with --force.
 # CONTROL=1 kills another voter.
-source "$(dirname "$0")/lib.sh"
-export WEIR_URL=http://127.0.0.1:${BASE_PORT:-16100}
-REPOSITORY_URL=$WEIR_URL/game.git
-weir-server dev-cluster --dir cluster --voters 3 --no-auth --repo game --repo library --base-port "${BASE_PORT:-16100}" >cluster.log 2>&1 &
-CLUSTER_PID=$!
-wait_until 60 grep -q 'is ready' cluster.log || fail_setup "$(cat cluster.log)"
+. "$(dirname "$0")/../lib.sh"
+cd "$WORK" || exit 2
+start_dev_cluster 3 --repo library
 git init -q library
 git -C library commit -q --allow-empty -m first
 git -C library push -q "$WEIR_URL/library.git" main || fail_setup push
-git -C source remote add origin "$REPOSITORY_URL"
+git -C source remote add origin "$REMOTE"
 git -C source submodule -q add ../library.git library || fail_setup "submodule add"
 commit_source first
 push_source
-weir -q clone --recurse-submodules "$REPOSITORY_URL" workspace || fail_setup clone
+weir -q clone --recurse-submodules "$REMOTE" workspace || fail_setup clone
 git -C source/library commit -q --allow-empty -m second
 git -C source/library push -q origin HEAD:main || fail_setup push
 commit_source second

@@ -4,15 +4,16 @@
 #          replaces it by a symbolic link, and the user runs "weir sync". The control uses Git for the narrowing and the pull.
 # Expected: "git status" is clean, or the sync refuses or warns.
 # Failure: the sync exits with 0 and no warning. Git then shows tools/sdk as deleted, and "git pull --rebase" refuses to run.
-. "$(dirname "$(realpath "$0")")/lib.sh"
-start_cluster
+. "$(dirname "$0")/../lib.sh"
+cd "$WORK" || exit 2
+start_dev_cluster 1
 mkdir -p source/src source/tools/sdk
 echo 1 >source/src/main.c
 echo 1 >source/tools/sdk/sdk.c
 echo '*.o' >source/.gitignore
 commit_source first
 push_source
-weir -q clone "$REPOSITORY_URL" game || fail_setup clone
+weir -q clone "$REMOTE" game || fail_setup clone
 rm -r source/tools/sdk
 ln -s sdk-2.0 source/tools/sdk
 commit_source second

@@ -3,12 +3,13 @@
 # Trigger: the server's tag `release` is deleted, and `release/1` is created.
 # Expected: origin/main advances, as with `git fetch`. Actual: every `weir fetch` fails whole, and updates no ref.
 # CONTROL=1 names the new tag `release-1`.
-source "$(dirname "$0")/lib.sh"
-start_cluster
+. "$(dirname "$0")/../lib.sh"
+cd "$WORK" || exit 2
+start_dev_cluster 1
 echo 1 >source/file
 commit_source first
 push_source main main:refs/tags/release
-weir -q clone "$REPOSITORY_URL" workspace || fail_setup clone
+weir -q clone "$REMOTE" workspace || fail_setup clone
 echo 2 >source/file
 commit_source second
 push_source :refs/tags/release

@@ -3,8 +3,9 @@
 # Trigger: a file with a required filter driver has a staged change, and the driver fails during `weir sync --force`.
 # Expected: the file exists. Failure: "the checkout was undone", but the file is deleted, and the next sync takes that for the user's deletion.
 # CONTROL=1 does not stage the change.
-source "$(dirname "$0")/lib.sh"
-start_cluster
+. "$(dirname "$0")/../lib.sh"
+cd "$WORK" || exit 2
+start_dev_cluster 1
 git config --global filter.store.clean cat
 git config --global filter.store.smudge "test ! -e '$PWD/unavailable' && cat"
 git config --global filter.store.required true
@@ -12,7 +13,7 @@ echo '*.bin filter=store' >source/.gitattributes
 echo content >source/art.bin
 commit_source first
 push_source
-weir -q clone "$REPOSITORY_URL" workspace || fail_setup clone
+weir -q clone "$REMOTE" workspace || fail_setup clone
 touch unavailable
 cd workspace || fail_setup cd
 echo edit >art.bin

@@ -3,8 +3,9 @@
 # Trigger: the user has staged an edit, a new file and a deletion that the target commit has too. The driver fails, as Git LFS does while its server is down.
 # Expected: the state before the sync. Actual: HEAD is the old one, but the staged edit is reverted in the file too, and the new file is deleted.
 # CONTROL=1 stages other paths.
-source "$(dirname "$0")/lib.sh"
-start_cluster
+. "$(dirname "$0")/../lib.sh"
+cd "$WORK" || exit 2
+start_dev_cluster 1
 git config --global filter.asset.clean cat
 git config --global filter.asset.smudge 'grep -v unavailable'
 git config --global filter.asset.required true
@@ -12,7 +13,7 @@ echo '*.psd filter=asset' >source/.gitattributes
 echo 1 | tee source/hero.psd source/edited source/deleted source/other >/dev/null
 commit_source first
 push_source
-weir -q clone "$REPOSITORY_URL" workspace || fail_setup clone
+weir -q clone "$REMOTE" workspace || fail_setup clone
 echo 2 | tee source/edited source/added >/dev/null
 echo unavailable >source/hero.psd
 rm source/deleted

@@ -4,14 +4,15 @@
 #          The control runs no "git gc".
 # Expected: exit code 0, since nothing is damaged.
 # Failure: exit code 9 ("free disk space and repeat"): the check of the trailer opens the removed pack again by its path.
-. "$(dirname "$(realpath "$0")")/lib.sh"
-start_cluster
+. "$(dirname "$0")/../lib.sh"
+cd "$WORK" || exit 2
+start_dev_cluster 1
 for index in 1 2 3; do
   echo "$index" >source/file
   commit_source "$index"
 done
 push_source
-weir -q clone "$REPOSITORY_URL" game || fail_setup clone
+weir -q clone "$REMOTE" game || fail_setup clone
 cd game || exit 2
 sleep 1
 weir -q cat HEAD~1:file >/dev/null || fail_setup cat

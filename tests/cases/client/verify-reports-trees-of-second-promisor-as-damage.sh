@@ -2,8 +2,9 @@
 # Trigger: a workspace fetches a second promisor remote with --filter=tree:0.
 # Expected: exit code 0, as from `git fsck`. The defect: exit code 8, "the repository is damaged".
 # CONTROL=1 fetches with --filter=blob:none.
-source "$(dirname "$0")/lib.sh"
-start_cluster
+. "$(dirname "$0")/../lib.sh"
+cd "$WORK" || exit 2
+start_dev_cluster 1
 echo 1 >source/file
 commit_source first
 push_source
@@ -16,7 +17,7 @@ create_vendor() { # create_vendor NAME: a repository with three commits and the 
   git -C "$1" tag "$1-release"
 }
 create_vendor engine
-weir clone -q "$REPOSITORY_URL" workspace && cd workspace || fail_setup clone
+weir clone -q "$REMOTE" workspace && cd workspace || fail_setup clone
 [ "$CONTROL" = 1 ] && filter=blob:none || filter=tree:0
-git remote add engine "file://$WORK_DIRECTORY/engine" && git fetch -q --filter=$filter engine || fail_setup fetch
+git remote add engine "file://$WORK/engine" && git fetch -q --filter=$filter engine || fail_setup fetch
 output=$(weir verify 2>&1) || report_wrong "weir verify exits with $?: $output"

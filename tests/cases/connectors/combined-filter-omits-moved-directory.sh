@@ -4,7 +4,8 @@
 # Expected: the directory's tree is sent, as it is by Git's own server and in a new clone.
 # Failure: the pass for the sparse part drops the tree as moved, so it is not sent.
 # CONTROL=1 uses the filter tree:3 alone.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.cacheSize=0 weir.retryTimeout=10s
 start_cluster 1 0
 commit_file patterns '/*'
 commit_file a/b/c/d/file 1

@@ -4,7 +4,8 @@
 # Expected: `weir verify` passes, as `git fsck` does, since the absent trees are promised; or the fetch is refused.
 # Failure: `weir verify` exits with 8, "the repository is damaged", and no sync or fetch clears that.
 # CONTROL=1 fetches without --filter.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.cacheSize=0 weir.retryTimeout=10s
 start_cluster 1 0
 commit_file directory/file 1
 git push -q $REMOTE main && weir clone -q $REMOTE $WORK/workspace || fail_setup clone

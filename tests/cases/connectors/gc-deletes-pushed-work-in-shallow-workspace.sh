@@ -4,7 +4,8 @@
 # Expected: the objects of the local branch `feature` stay, and `git fsck` and `weir verify` pass.
 # Failure: `git gc` deletes trees and blobs of the pushed commits. `git fsck` reports broken links, and `weir verify` exits with 8.
 # CONTROL=1 clones without --depth.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.cacheSize=0 weir.retryTimeout=10s
 start_cluster 1 0
 for version in 1 2 3; do commit_file file "version $version"; done
 is_control && depth_option= || depth_option=--depth=1

@@ -5,7 +5,8 @@
 # Expected: the checkout's fetch gets its slot after the requests that were queued before it, within a few seconds.
 # Failure: its last chunk is never parsed, so it counts as an unfinished upload. Each later request passes it until the load ends.
 # CONTROL=1 checks out 2,000 files, which wait in the same queue.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.cacheSize=0 weir.retryTimeout=10s
 start_cluster 1 0 'admission.bulk = {max_running = 1, max_admitted = 1}'
 is_control && file_count=2000 || file_count=25000
 python3 -c 'import sys
@@ -28,7 +29,7 @@ wait_until 10 test -s $WORK/served || fail_setup "no load"
 git -C $WORK/clone checkout -q main >$WORK/checkout.log 2>&1 &
 checkout_pid=$!
 has_blobs() { (($(ls $WORK/clone/.git/objects/pack/*.idx | wc -l) > 1)); }
-wait_until 15 eval "has_metric 'queued.*\"bulk\".* 3\$' || has_blobs" || fail_setup "the fetch was not queued"
+wait_until 15 eval "has_metric_line 'queued.*\"bulk\".* 3\$' || has_blobs" || fail_setup "the fetch was not queued"
 first_count=$(wc -l <$WORK/served)
 start_time=$SECONDS
 wait_until 120 has_blobs || report_wrong "the fetch did not finish: $(head -1 $WORK/checkout.log)"

@@ -5,7 +5,8 @@
 # Expected: the lock of release/1 is released, or the command fails. The lock of main stays.
 # Failure: the command succeeds and releases the lock of main. bob then pushes an edit of art.bin to main, over alice's open edit.
 # CONTROL=1 unlocks by the id that `git lfs locks` shows on release/1.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.cacheSize=0 weir.retryTimeout=10s
 start_cluster 1 0
 commit_file art.bin original
 git branch release/1

@@ -4,7 +4,8 @@
 # Expected: the push succeeds, as it does from a plain partial clone, where Git fetches the vendor's absent blobs first.
 # Failure: the helper omits every object that is absent locally. The push fails with "refers to the missing blob" each time.
 # CONTROL=1 pushes from a plain partial clone of the same cluster.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.cacheSize=0 weir.retryTimeout=10s
 start_cluster 1 0
 commit_file game/main.cpp 1
 git push -q $REMOTE main || fail_setup "first push"

@@ -4,9 +4,10 @@
 # Expected: the push succeeds, or it is refused and the ref is unchanged, or the outcome is reported as unknown.
 # Failure: the node commits the push, then evicts it as a stalled upload and answers 429 (overloaded, retry). The branch has moved.
 # CONTROL=1 omits the second push.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.cacheSize=0 weir.retryTimeout=10s
 start_cluster 1 0 'admission.push = {max_running = 1, max_admitted = 1}'
-start_process proxy python3 $CASES/delay_proxy.py $((PORT + 100)) $((PORT + 1)) 8 $WORK/delayed
+start_process proxy python3 $HELPERS/delay_proxy.py $((PORT + 100)) $((PORT + 1)) 8 $WORK/delayed
 commit_file file 1
 git push -q $REMOTE main || fail_setup "first push"
 head -c 6000000 /dev/urandom >large

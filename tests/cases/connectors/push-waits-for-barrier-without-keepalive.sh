@@ -4,7 +4,8 @@
 # Expected, as in 0.3.0: the node reads the request and sends keepalives until the voters continue.
 # Failure: the push waits for its read barrier before it reads the body, so it gets no keepalive. The proxy closes the connection.
 # CONTROL=1 pushes a file of 100 bytes.
-source "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.cacheSize=0 weir.retryTimeout=10s
 start_cluster 3 0
 start_process proxy socat -T 4 TCP-LISTEN:$((PORT + 100)),bind=127.0.0.1,reuseaddr,fork TCP:127.0.0.1:$((PORT + 1))
 commit_file file 1

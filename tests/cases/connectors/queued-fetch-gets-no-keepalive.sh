@@ -4,7 +4,8 @@
 # Expected: the fetch waits with keepalives and succeeds, as it does in the queue of the class `bulk`.
 # Failure: the node sends nothing while the request is queued, and nginx answers 504.
 # CONTROL=1 sets proxy_read_timeout to 60 s.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.cacheSize=0 weir.retryTimeout=10s
 start_cluster 1 0 'admission.small = {max_running = 1, max_admitted = 1}'
 is_control && read_timeout=60s || read_timeout=4s
 cat >$WORK/nginx.conf <<END

@@ -4,7 +4,8 @@
 # Expected: every blob of the history is present afterwards, as in a plain partial clone, or the fetch fails.
 # Failure: the helper sends haves and fetches only the new commit. Git exits with 0, and the older blobs stay absent.
 # CONTROL=1 omits the other user's push.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.cacheSize=0 weir.retryTimeout=10s
 start_cluster 1 0
 for version in 1 2 3 4 5; do commit_file file "version $version"; done
 git push -q $REMOTE main && weir clone -q $REMOTE $WORK/workspace || fail_setup clone

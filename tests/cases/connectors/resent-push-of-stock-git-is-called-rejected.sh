@@ -5,9 +5,10 @@
 # Expected: success, a cut connection, or "may or may not have taken effect".
 # Failure: "[remote rejected]", although the push took effect and its commit is on main.
 # CONTROL=1 omits the other push.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.cacheSize=0 weir.retryTimeout=10s
 start_cluster 1 0
-start_process proxy python3 $CASES/drop_proxy.py $((PORT + 100)) $((PORT + 1)) response $WORK
+start_process proxy python3 $HELPERS/drop_proxy.py $((PORT + 100)) $((PORT + 1)) response $WORK
 commit_file file 1
 git push -q $REMOTE main || fail_setup "first push"
 wait_until 10 git ls-remote http://127.0.0.1:$((PORT + 100))/game.git || fail_setup proxy

@@ -4,9 +4,10 @@
 #   branch. Git's HTTP library sends the request again by itself, since the connection was a reused one.
 # Expected: the branch stays deleted. Failure: one `git push` creates it twice.
 # CONTROL=1 disables that repetition, with the header "Connection: close".
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.cacheSize=0 weir.retryTimeout=10s
 start_cluster 1 0
-start_process proxy python3 $CASES/drop_proxy.py $((PORT + 100)) $((PORT + 1)) response $WORK
+start_process proxy python3 $HELPERS/drop_proxy.py $((PORT + 100)) $((PORT + 1)) response $WORK
 commit_file file 1
 git push -q $REMOTE main || fail_setup "first push"
 wait_until 10 git ls-remote http://127.0.0.1:$((PORT + 100))/game.git || fail_setup proxy

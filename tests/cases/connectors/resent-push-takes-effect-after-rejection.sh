@@ -5,9 +5,10 @@
 # Expected: once the client has reported the rejection, the late copy has no effect.
 # Failure: the second copy has no Weir-Repeated header, so its rejection is not final, and the late copy rewinds the branch.
 # CONTROL=1 never delivers the first copy.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.cacheSize=0 weir.retryTimeout=10s
 start_cluster 1 0
-start_process proxy python3 $CASES/drop_proxy.py $((PORT + 100)) $((PORT + 1)) request $WORK
+start_process proxy python3 $HELPERS/drop_proxy.py $((PORT + 100)) $((PORT + 1)) request $WORK
 commit_file file 1
 commit_file file 2
 tip=$(git rev-parse HEAD)

@@ -4,7 +4,8 @@
 # Expected: the clone's shallow file names only commits that were sent, and the fetch succeeds.
 # Failure: the server names a boundary commit that it does not send. Each later --unshallow fails with "error in object: unshallow".
 # CONTROL=1 clones with --depth=1.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.cacheSize=0 weir.retryTimeout=10s
 start_cluster 1 0
 create_commit() { GIT_COMMITTER_DATE="$1 +0000" git commit-tree -m $1 "${@:2}" $(git mktree </dev/null); } # TIME [-p PARENT]...
 root=$(create_commit 1600000000)

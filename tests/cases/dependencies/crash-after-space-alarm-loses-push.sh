@@ -8,7 +8,9 @@
 # The crash must precede etcd's next commit of its database, which comes every 100 ms, or else the race is missed.
 # CONTROL=1: the crash comes 1 s after the acknowledgement.
 USES_TMPFS=1
-source "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0 weir.retryTimeout=5s
+REF_TIMEOUT_SECONDS=20
 read_etcd_status() { curl -s -d '{}' http://127.0.0.1:$((PORT + 40 + ${1#voter}))/v3/maintenance/status | grep -oP "\"$2\":\"?\\K[^\",]+"; } # NODE FIELD
 read_refs() { curl -s -m 5 "${URL[$1]}/game.git/info/refs?service=git-upload-pack&n=[1-30]" >/dev/null; }                                # NODE
 restart_with_quota() { stop_node $1 && echo "etcd.quota = '$2'" >>$WORK/$1.toml && start_node $1; } # NODE QUOTA
@@ -40,7 +42,7 @@ wait_until 30 is_healthy && wait_until 10 grep -q defragmenting $WORK/$writer.lo
 kill -STOP ${PID[$leader]}
 restart_with_quota $full 4MiB
 wait_until 20 get_ref $full main
-start_process appender python3 $CASES/append_entries.py ${URL[$full]} 1
+start_process appender python3 $HELPERS/append_entries.py ${URL[$full]} 1
 wait_until 10 read_etcd_status $writer errors || report_missed_race "no alarm"
 has_raft_index 4750 && report_missed_race "the alarm came too late"
 until has_raft_index 4750; do read_refs $writer; done
@@ -70,7 +72,7 @@ for pid in sys.argv[4:]:
 END
 sleep .5
 for name in $leader $writer; do
-  is_control || [ "$(python3 $CASES/etcd_database.py get-index $WORK/$name/etcd/member/snap/db)" = 5001 ] ||
+  is_control || [ "$(python3 $HELPERS/etcd_database.py get-index $WORK/$name/etcd/member/snap/db)" = 5001 ] ||
     report_missed_race "$name committed its database before the crash"
 done
 sed -i /etcd.quota/d $WORK/*.toml

@@ -7,11 +7,12 @@
 #   which never reads the entry again, stays "ready".
 # CONTROL=1 flips no bit.
 USES_TMPFS=1
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0 weir.retryTimeout=5s
 start_cluster 3 0
 commit_random_file first 1000
 git push -q $REMOTE main || fail_setup "the first push failed"
-timeout 450 python3 $CASES/append_entries.py ${URL[voter1]} 5100 || fail_setup "cannot append the entries"
+timeout 450 python3 $HELPERS/append_entries.py ${URL[voter1]} 5100 || fail_setup "cannot append the entries"
 sleep 2
 stop_node voter3
 rm -r $WORK/voter3.run
@@ -19,7 +20,7 @@ wait_until 20 is_ready voter1
 git push -q $REMOTE main:refs/heads/pushed-during-reboot || fail_setup "the push during the reboot failed"
 sleep 2
 leader=$(get_leader) || fail_setup "no leader"
-is_control || python3 $CASES/etcd_database.py flip-text-bit $WORK/$leader/etcd/member/snap/db pushed-during-reboot || fail_setup "no entry to damage"
+is_control || python3 $HELPERS/etcd_database.py flip-text-bit $WORK/$leader/etcd/member/snap/db pushed-during-reboot || fail_setup "no entry to damage"
 start_node voter3
 wait_until 60 is_ready voter3 && exit 0
 weir admin status | head -8

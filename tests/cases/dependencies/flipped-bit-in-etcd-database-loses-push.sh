@@ -6,7 +6,9 @@
 # Failure: its etcd skips the next Raft entries and numbers the later ones without a gap, so the voter follows a log of
 #   its own. It is "ready", lists the old value of the ref for good, and acknowledges a push that the others reject.
 # CONTROL=1 flips no bit.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0 weir.retryTimeout=5s
+REF_TIMEOUT_SECONDS=20
 start_cluster 3 0
 commit_random_file first 1000
 base=$(git rev-parse main)
@@ -15,9 +17,9 @@ wait_until 20 is_healthy
 sleep 1
 stop_node voter3
 database=$WORK/voter3/etcd/member/snap/db
-applied_index=$(python3 $CASES/etcd_database.py get-index $database) || fail_setup "cannot read $database"
+applied_index=$(python3 $HELPERS/etcd_database.py get-index $database) || fail_setup "cannot read $database"
 for bit_number in 3 4 5 6 7; do ((applied_index >> bit_number & 1)) || break; done
-is_control || echo "index $applied_index becomes $(python3 $CASES/etcd_database.py flip-index-bit $database $bit_number)"
+is_control || echo "index $applied_index becomes $(python3 $HELPERS/etcd_database.py flip-index-bit $database $bit_number)"
 wait_until 20 is_ready voter1
 first_commit=$(create_commit $base "pushed to voter1")
 git push -q $REMOTE $first_commit:refs/heads/topic || fail_setup "the push to voter1 failed"

@@ -7,11 +7,13 @@
 #   after the resulting position, so `recover` replays nothing, reports no damage, and the push is lost.
 # CONTROL=1 flips no bit.
 USES_TMPFS=1
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0 weir.retryTimeout=5s
+REF_TIMEOUT_SECONDS=20
 start_cluster 3 0
 commit_random_file first 1000
 git push -q $REMOTE main || fail_setup "the first push failed"
-timeout 450 python3 $CASES/append_entries.py ${URL[voter1]} 5100 || fail_setup "cannot append the entries"
+timeout 450 python3 $HELPERS/append_entries.py ${URL[voter1]} 5100 || fail_setup "cannot append the entries"
 sleep 2
 stop_node voter3
 rm -r $WORK/voter3.run

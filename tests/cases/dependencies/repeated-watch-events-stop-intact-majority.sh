@@ -7,8 +7,9 @@
 #   and damaged data, stops its intact member, and waits for voter2. The cluster refuses pushes and ref reads.
 # CONTROL=1 appends 1,000 entries, which needs no snapshot.
 USES_TMPFS=1
-. "$(dirname "$0")/lib.sh"
-create_network 3
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0 weir.retryTimeout=5s
+create_named_machines 3
 configure_tls_cluster 10.9.0.{1,2,3}
 for name in "${!URL[@]}"; do
   sed -i "1i retained_log_entries = ${RETAINED_ENTRY_COUNT:-20000}" $WORK/cluster/$name/node.toml
@@ -21,7 +22,7 @@ sleep 1
 ip link set voter3 nomaster
 sleep 8
 is_control && entry_count=1000 || entry_count=10500
-timeout 450 python3 $CASES/append_entries.py ${URL[voter1]} $entry_count || fail_setup "cannot append $entry_count entries"
+timeout 450 python3 $HELPERS/append_entries.py ${URL[voter1]} $entry_count || fail_setup "cannot append $entry_count entries"
 sleep 2
 kill_process voter2
 ip link set voter3 master bridge0

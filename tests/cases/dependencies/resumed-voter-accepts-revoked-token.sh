@@ -7,10 +7,12 @@
 # Failure: it takes its last read barrier for recent. It accepts a push that was sent over 15 s after the revocation.
 # CONTROL=1 pauses the voter for as long, with a clock that advances.
 # STOPS_ALL_CLOCKS=1 omits the time from every clock. SENDS_READ=1 sends a read instead of the push.
-. "$(dirname "$0")/lib.sh"
-cc -shared -fPIC -O1 -o $WORK/suspended_clock.so $CASES/suspended_clock.c || fail_setup "cannot compile suspended_clock.c"
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0 weir.retryTimeout=5s
+REF_TIMEOUT_SECONDS=20
+cc -shared -fPIC -O1 -o $WORK/suspended_clock.so $HELPERS/suspended_clock.c || fail_setup "cannot compile suspended_clock.c"
 printf '\0' >$WORK/suspended-seconds
-create_network 3
+create_named_machines 3
 configure_tls_cluster 10.9.0.{1,2,3}
 start_tls_node voter1
 start_tls_node voter2

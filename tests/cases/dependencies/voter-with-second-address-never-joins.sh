@@ -5,8 +5,9 @@
 # Failure: etcd refuses a peer whose source address is not in its certificate, and logs that below the level that Weir
 #   selects. The cluster never gets a quorum, and no log names the cause.
 # CONTROL=1 uses the primary addresses.
-. "$(dirname "$0")/lib.sh"
-create_network 3
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0 weir.retryTimeout=5s
+create_named_machines 3
 for index in 1 2 3; do run_on_node voter$index ip addr add 10.9.0.10$index/24 dev eth0; done
 if is_control; then configure_tls_cluster 10.9.0.{1,2,3}; else configure_tls_cluster 10.9.0.10{1,2,3}; fi
 for name in "${!URL[@]}"; do start_tls_node $name; done

@@ -4,8 +4,9 @@
 # Expected: the second submit changes nothing, as when it runs after the first.
 # Failure: the topic's commit is on main twice. (One that changes a file is refused with a false conflict instead.)
 # CONTROL=1: no partition, so the submits are in separate batches.
-source "$(dirname "$0")/lib.sh"
-start_cluster 3 0
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0
+start_tls_cluster 3 0
 commit_random_file base 10
 git switch -qc topic
 git commit -q --allow-empty -m 'Request a nightly build'

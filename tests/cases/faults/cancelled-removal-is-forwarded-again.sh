@@ -6,9 +6,9 @@
 # Expected: the cluster keeps its three voters.
 # Failure: with no command running, the voter is removed after `member add` has listed it as active.
 # CONTROL=1: the command is sent to another voter.
-# shellcheck source-path=SCRIPTDIR
-source "$(dirname "$0")/lib.sh"
-start_cluster 3 0
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0
+start_tls_cluster 3 0
 commit_random_file first 100
 { git push -q "$REMOTE" main && wait_until 20 is_healthy; } || fail_setup "the first push failed"
 leaving=$(get_leader) followers=()
@@ -27,7 +27,7 @@ kill -STOP -- "-${PID[$paused]}"
 kill -CONT "${PID[$leaving]}"
 sleep 3
 is_leaving >/dev/null || fail_setup "the removal does not wait"
-stop_process removal
+kill_process removal
 sleep 2
 timeout 30 weir admin member add "${URL[$leaving]}" >"$WORK/members" || fail_setup "member add failed"
 [ "$(grep -c ' active ' "$WORK/members")" = 3 ] || fail_setup "member add lists $(cat "$WORK/members")"

@@ -4,8 +4,9 @@
 # Expected: the voter takes its read barrier and the log through the third voter, as an edge does, or that voter becomes the leader.
 # Failure: it shows no push, and answers 503, for as long as the link is cut.
 # CONTROL=1: the link between the two followers is cut instead.
-source "$(dirname "$0")/lib.sh"
-start_cluster 3 0
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0
+start_tls_cluster 3 0
 commit_random_file first 100
 git push -q $REMOTE main || fail_setup "the first push failed"
 leader=$(get_leader)

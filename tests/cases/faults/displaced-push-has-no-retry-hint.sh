@@ -5,8 +5,9 @@
 # Failure: status 200 without these headers. Git prints "[remote rejected] (unpacker error)", as for an invalid pack.
 # CONTROL=1: no other identity displaces the push.
 # shellcheck disable=SC2154 # declare assigns the tokens.
-source "$(dirname "$0")/lib.sh"
-start_cluster 3 0 'admission.push = {max_running = 2, max_admitted = 2, max_queued = 2}'
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0
+start_tls_cluster 3 0 'admission.push = {max_running = 2, max_admitted = 2, max_queued = 2}'
 QUEUED='weir_queued_requests{class="push"}' ADMITTED='weir_admitted_requests{class="push"}'
 for identity in agents ada bob carol; do declare "${identity}_token=$(create_token $identity)"; done
 commit_random_file first 100
@@ -14,15 +15,15 @@ git push -q $REMOTE main || fail_setup "the first push failed"
 start_slow_push voter1 $ada_token slow-ada
 start_slow_push voter1 $bob_token slow-bob
 wait_until 20 has_metric voter1 "$ADMITTED" 2 || fail_setup "the slots are not taken"
-WEIR_TOKEN=$agents_token start_process queued git push $REMOTE $(create_commit queued):refs/heads/queued
+WEIR_TOKEN=$agents_token start_process queued git push $REMOTE $(create_commit main queued):refs/heads/queued
 wait_until 20 has_metric voter1 "$QUEUED" 1 || fail_setup "no push is queued"
-GIT_TRACE_CURL=$WORK/trace WEIR_TOKEN=$agents_token timeout 60 git push $REMOTE $(create_commit topic):refs/heads/topic >$WORK/push.out 2>&1 &
+GIT_TRACE_CURL=$WORK/trace WEIR_TOKEN=$agents_token timeout 60 git push $REMOTE $(create_commit main topic):refs/heads/topic >$WORK/push.out 2>&1 &
 push_pid=$!
 wait_until 20 has_metric voter1 "$QUEUED" 2 || fail_setup "the second push is not queued"
 sleep 2
-is_control || WEIR_TOKEN=$carol_token start_process carol git push $REMOTE $(create_commit carol):refs/heads/carol
+is_control || WEIR_TOKEN=$carol_token start_process carol git push $REMOTE $(create_commit main carol):refs/heads/carol
 sleep 2
-stop_process slow-ada slow-bob
+kill_process slow-ada slow-bob
 wait $push_pid && exit 0
 cat $WORK/push.out
 grep -qi 'Recv header: Retry-After' $WORK/trace ||

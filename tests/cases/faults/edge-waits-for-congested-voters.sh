@@ -5,9 +5,9 @@
 # Expected: the edge shows a push through the fifth.
 # Failure: it waits for each silent voter in turn, with the long timeouts.
 # CONTROL=1: the edge reaches every voter.
-# shellcheck source-path=SCRIPTDIR
-source "$(dirname "$0")/lib.sh"
-start_cluster 5 1
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0
+start_tls_cluster 5 1
 commit_random_file first 100
 git push -q "$REMOTE" main || fail_setup "the first push failed"
 commit_random_file second 100

@@ -5,8 +5,9 @@
 # Expected: the acknowledged deletion stands.
 # Failure: the one git push takes effect twice, and the branch exists again.
 # CONTROL=1: the load balancer closes no connection.
-source "$(dirname "$0")/lib.sh"
-start_cluster 3 0
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0
+start_tls_cluster 3 0
 start_balancer voter1
 ada_token=$(create_token ada) bob_token=$(create_token bob)
 commit_random_file first 100

@@ -6,14 +6,15 @@
 # Failure: the hedged call to the selected voter waits over 1 s behind that voter's own transfer, while an idle voter answers
 #   at once. The edge changes voter, which cancels the transfer, and refuses ref reads meanwhile.
 # CONTROL=1: the same rate, with a queue of 0.2 s.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0
 RATE_KBIT=${RATE_KBIT:-1500} QUEUE_MS=${QUEUE_MS:-3000}
 is_control && QUEUE_MS=200
-start_cluster 3 1
+start_tls_cluster 3 1
 commit_random_file first 100
 { git push -q "$REMOTE" main && wait_until 20 has_ref_value edge1 main "$(git rev-parse main)"; } || fail_setup "the first push failed"
 # The paths lead through a router. On a bridge, TCP small queues would keep the senders from filling the queue.
-stop_process edge1
+kill_process edge1
 echo 1 >/proc/sys/net/ipv4/ip_forward
 for name in all bridge0; do echo 0 >/proc/sys/net/ipv4/conf/$name/send_redirects; done
 tc qdisc add dev edge1 root handle 1: htb || fail_setup "no htb"

@@ -7,8 +7,9 @@
 # Failure: the voter's handler blocks in a write while its connection keeps sending keepalives, so weir never leaves it. The push
 #   hangs for as long as the disk does, although other pushes succeed. weir.retryTimeout (20 s here) has no effect.
 # CONTROL=1: the whole node is paused instead.
-source "$(dirname "$0")/lib.sh"
-start_cluster 3 0
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0
+start_tls_cluster 3 0
 git config --global weir.retryTimeout 20s
 commit_random_file first 100
 git push -q $REMOTE main && weir clone $REMOTE $WORK/agent >/dev/null 2>&1 || fail_setup "no workspace"

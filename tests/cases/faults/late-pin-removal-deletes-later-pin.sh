@@ -5,8 +5,9 @@
 # Expected: the pin that was acknowledged last exists.
 # Actual: voter1 appends its copy of the removal, which deletes the later pin with no message.
 # CONTROL=1: no partition.
-source "$(dirname "$0")/lib.sh"
-start_cluster 3 0
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0
+start_tls_cluster 3 0
 commit_random_file a.bin 100
 git push -q "$REMOTE" main || fail_setup "no push"
 commit=$(git rev-parse HEAD)

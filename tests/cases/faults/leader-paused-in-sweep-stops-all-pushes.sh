@@ -6,8 +6,9 @@
 # Failure: only the leader's process aborts a sweep, and etcd keeps that leader. Every push to the repository waits 24 s and is
 #   refused, on every node, for as long as the pause lasts.
 # CONTROL=1: the same pauses, with no garbage to sweep.
-source "$(dirname "$0")/lib.sh"
-start_cluster 3 0 "retention = '4s'"
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0
+start_tls_cluster 3 0 "retention = '4s'"
 commit_random_file first 100
 git push -q $REMOTE main && weir clone $REMOTE $WORK/agent >/dev/null 2>&1 || fail_setup "no workspace"
 leader=$(get_leader)

@@ -4,8 +4,9 @@
 # Expected: as with the lock before or after the push, her branch is an edit branch, and bob is refused until he has her version.
 # Actual: neither request records the edit branch. After her unlock, bob locks the old version, so one of two edits must be discarded.
 # CONTROL=1: ada locks after the push has ended.
-source "$(dirname "$0")/lib.sh"
-start_cluster 3 0
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0
+start_tls_cluster 3 0
 commit_random_file hero.psd 100
 git push -q "$REMOTE" main || fail_setup "no push"
 ada_token=$(create_token ada)

@@ -4,53 +4,12 @@
 # Expected: voter5 notices that voter1 is silent and tries the next voter. The command ends within seconds.
 # Failure: voter5 waits for voter1, with a timeout of 7 days. The script gives up after 60 s.
 # CONTROL=1: the command is sent to voter2. voter1 is still paused.
-set -u
-if [ -z "${IS_IN_PRIVATE_NAMESPACE:-}" ]; then
-  IS_IN_PRIVATE_NAMESPACE=1 exec unshare --net --mount bash "$0" "$@"
-fi
-CONTROL=${CONTROL:-0}
-WORK_DIRECTORY=$(mktemp -d)
-{ ip link set lo up && mount -t tmpfs -o size=16g,mode=755 tmpfs "$WORK_DIRECTORY" && cd "$WORK_DIRECTORY"; } || exit 2
-mkdir -m 700 run
-export HOME=$WORK_DIRECTORY XDG_CACHE_HOME=$WORK_DIRECTORY/cache XDG_STATE_HOME=$WORK_DIRECTORY/state
-export XDG_RUNTIME_DIR=$WORK_DIRECTORY/run GIT_TERMINAL_PROMPT=0 WEIR_URL=http://127.0.0.1:26100
-unset WEIR_TOKEN XDG_CONFIG_HOME http_proxy https_proxy all_proxy HTTP_PROXY HTTPS_PROXY ALL_PROXY
-REPOSITORY_URL=$WEIR_URL/game.git
-git config --global user.name t
-git config --global user.email t@example.invalid
-git config --global init.defaultBranch main
-git config --global advice.detachedHead false
-CLUSTER_PID=
-clean_up() {
-  cd / || exit 2
-  timeout 20 weir daemon stop
-  [ -z "$CLUSTER_PID" ] || { kill "$CLUSTER_PID" && wait "$CLUSTER_PID"; }
-  umount -l "$WORK_DIRECTORY" && rmdir "$WORK_DIRECTORY"
-} >/dev/null 2>&1
-trap clean_up EXIT
-fail_setup() {
-  echo "SETUP: $*"
-  exit 2
-}
-report_wrong() {
-  echo "WRONG: ${*//$'\n'/ }"
-  exit 1
-}
-start_cluster() { # start_cluster VOTER_COUNT
-  weir-server dev-cluster --dir "$WORK_DIRECTORY/cluster" --voters "$1" --no-auth --repo game --base-port 26100 >cluster.log 2>&1 &
-  CLUSTER_PID=$!
-  for _ in $(seq 900); do
-    ! grep -qs 'is ready' cluster.log || return 0
-    sleep .1
-  done
-  fail_setup "$(cat cluster.log)"
-}
-commit_all() { # commit_all DIRECTORY MESSAGE
-  { git -C "$1" add -A && git -C "$1" commit -qm "$2"; } || fail_setup "commit $2 in $1"
-}
-start_cluster 5
-git init -q source && echo 1 >source/file && commit_all source first
-git -C source push -q "$REPOSITORY_URL" main || fail_setup push
+USES_TMPFS=1
+. "$(dirname "$0")/../lib.sh"
+cd "$WORK" || exit 2
+start_dev_cluster 5
+echo 1 >source/file && commit_all source first
+git -C source push -q "$REMOTE" main || fail_setup push
 members=$(weir admin member list) || fail_setup "member list"
 get_url() { grep "^$1 " <<<"$members" | grep -o 'http://[0-9.:]*' | head -1; } # get_url VOTER_NAME
 paused_url=$(get_url voter1)

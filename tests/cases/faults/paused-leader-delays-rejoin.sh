@@ -4,15 +4,15 @@
 #   then removed.
 # Expected: the first is promoted, and the removal ends. Failure: it stays a learner, or the paused voter stays `leaving`.
 # CONTROL=1: a follower is paused.
-# shellcheck source-path=SCRIPTDIR
-source "$(dirname "$0")/lib.sh"
-start_cluster 5 0
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0
+start_tls_cluster 5 0
 wait_until 20 is_healthy || fail_setup "the cluster is not healthy"
 leader=$(get_leader) followers=()
 for name in voter{1..5}; do [ "$name" = "$leader" ] || followers+=("$name"); done
 paused=$leader rejoining=${followers[1]}
 ! is_control || paused=${followers[2]}
-stop_process "$rejoining"
+kill_process "$rejoining"
 rm -r "$WORK/cluster/$rejoining/data/etcd" || fail_setup "no etcd directory"
 kill -STOP "${PID[$paused]}" || fail_setup "no process of '$paused'"
 start_node "$rejoining"

@@ -4,9 +4,9 @@
 # Expected: the removal ends.
 # Failure: the voter stays `leaving`. The script gives up after 60 s.
 # CONTROL=1: a follower is paused.
-# shellcheck source-path=SCRIPTDIR
-source "$(dirname "$0")/lib.sh"
-start_cluster 5 0
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0
+start_tls_cluster 5 0
 wait_until 20 is_healthy || fail_setup "the cluster is not healthy"
 leader=$(get_leader) followers=()
 for name in voter{1..5}; do [ "$name" = "$leader" ] || followers+=("$name"); done

@@ -4,9 +4,9 @@
 # Expected: the push succeeds.
 # Failure: it is refused with "garbage collection deleted ID, which the push needs; push again".
 # CONTROL=1: the branch is not deleted.
-# shellcheck source-path=SCRIPTDIR
-source "$(dirname "$0")/lib.sh"
-start_cluster 1 0 "retention = '2s'"
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0
+start_tls_cluster 1 0 "retention = '2s'"
 commit_random_file first 100
 git push -q "$REMOTE" main || fail_setup "the first push failed"
 commit_random_file duplicate 100

@@ -6,8 +6,9 @@
 # Failure: the cleanup after each lost race revokes the voter's older receipts within 2 s, which is less than this push needs to pass
 #   through the log. It is refused with "the voters' receipts for the objects were revoked 8 times".
 # CONTROL=1: each agent has its own branch, so that no push is rejected.
-source "$(dirname "$0")/lib.sh"
-start_cluster 3 0
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0
+start_tls_cluster 3 0
 REF_COUNT=${REF_COUNT:-200000}
 commit_random_file first 100
 git push -q $REMOTE main || fail_setup "the first push failed"

@@ -5,15 +5,15 @@
 # Expected: that voter rejoins, the removal completes, and pushes succeed.
 # Failure: all three voters run, but the rebooted one stays a learner, the removal never ends, and every push with objects fails.
 # CONTROL=1: the voter restarts without a reboot.
-# shellcheck source-path=SCRIPTDIR
-source "$(dirname "$0")/lib.sh"
-start_cluster 3 0
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0
+start_tls_cluster 3 0
 commit_random_file first 100
 { git push -q "$REMOTE" main && wait_until 20 is_healthy; } || fail_setup "the first push failed"
 rebooted=voter3
 has_other_leader() { [[ $(get_leader) == voter[12] ]]; }
 if ! has_other_leader; then
-  stop_process $rebooted
+  kill_process $rebooted
   wait_until 30 has_other_leader || fail_setup "no other leader"
   start_node $rebooted
   wait_until 30 is_healthy || fail_setup "$rebooted did not return"
@@ -28,7 +28,7 @@ is_leaving() { weir admin member list | grep leaving; }
 kill -STOP "${PID[$leaving]}"
 start_process removal weir admin member remove "$leaving"
 wait_until 20 is_leaving || fail_setup "the removal did not start"
-stop_process $rebooted
+kill_process $rebooted
 kill -CONT "${PID[$leaving]}"
 is_control || rm -rf "$WORK/cluster/$rebooted/runtime"
 start_node $rebooted

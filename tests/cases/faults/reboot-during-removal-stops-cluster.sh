@@ -5,8 +5,9 @@
 # Expected: the cluster serves refs once that voter runs again.
 # Failure: all voters run, and refuse reads for good: "only 0 of 1 required voters confirmed the log".
 # CONTROL=1: the voter restarts without a reboot.
-source "$(dirname "$0")/lib.sh"
-start_cluster 3 0
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0
+start_tls_cluster 3 0
 commit_random_file first 100
 { git push -q $REMOTE main && wait_until 20 is_healthy; } || fail_setup "the first push failed"
 leaving=$(get_leader)
@@ -17,7 +18,7 @@ is_leaving() { weir admin member list | grep leaving; }
 kill -STOP ${PID[$leaving]}
 start_process removal weir admin member remove $leaving
 wait_until 20 is_leaving || fail_setup "the removal did not start"
-stop_process $rebooted
+kill_process $rebooted
 kill -CONT ${PID[$leaving]}
 git push -q $WEIR_URL/game.git main:refs/tags/later || fail_setup "two voters accept no push"
 if ! is_control; then
@@ -25,7 +26,7 @@ if ! is_control; then
   : >$WORK/$rebooted.log
   start_node $rebooted
   until grep -q 'joining etcd as a new member' $WORK/$rebooted.log; do ((SECONDS < 40)) || fail_setup "no new etcd member"; done
-  stop_process $rebooted
+  kill_process $rebooted
   sleep 2
 fi
 start_node $rebooted

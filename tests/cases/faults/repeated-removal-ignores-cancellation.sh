@@ -4,9 +4,9 @@
 # Expected: the repeated command fails, and says that the voter has been added again.
 # Failure: it exits with 0, although the voter is active.
 # CONTROL=1: the paused voter resumes in place of the cancellation, and the command succeeds.
-# shellcheck source-path=SCRIPTDIR
-source "$(dirname "$0")/lib.sh"
-start_cluster 3 0
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0
+start_tls_cluster 3 0
 commit_random_file first 100
 { git push -q "$REMOTE" main && wait_until 20 is_healthy; } || fail_setup "the first push failed"
 leaving=$(get_leader) followers=()
@@ -24,7 +24,7 @@ kill -STOP -- "-${PID[$paused]}"
 kill -CONT "${PID[$leaving]}"
 sleep 3
 is_leaving >/dev/null || fail_setup "the removal does not wait"
-stop_process removal
+kill_process removal
 timeout 90 weir admin member remove "$leaving" >"$WORK/repetition" 2>&1 &
 repetition_pid=$!
 sleep 5 # The repetition changes nothing that could be polled.

@@ -6,8 +6,9 @@
 # Failure: the first copy takes effect after the refusal.
 # CONTROL=1: the load balancer closes no connection.
 # shellcheck disable=SC2030,SC2031 # The subshell is another user.
-source "$(dirname "$0")/lib.sh"
-start_cluster 3 0
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0
+start_tls_cluster 3 0
 start_balancer voter1
 ada_token=$(create_token ada) bob_token=$(create_token bob)
 commit_random_file hero.psd 100

@@ -6,8 +6,9 @@
 # Expected: the push is not acknowledged, or the two followers wait for the leader. All voters then list the same refs.
 # Failure: they form a quorum, and the acknowledged tag is gone, also after the leader returns.
 # CONTROL=1: weir-server is not paused after the copy.
-source "$(dirname "$0")/lib.sh"
-start_cluster 3 0
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0
+start_tls_cluster 3 0
 commit_random_file first 100
 git push -q $REMOTE main && wait_until 20 is_healthy || fail_setup "the first push failed"
 leader=$(get_leader)
@@ -28,7 +29,7 @@ timeout 30 git push -q ${URL[$leader]}/game.git main:refs/tags/release || {
   is_acknowledged=0
 }
 sleep 1
-stop_process $restored $leader
+kill_process $restored $leader
 (
   cd $data || exit 2
   find . -type f | while read -r path; do [ -e $WORK/image/$path ] || rm $path; done

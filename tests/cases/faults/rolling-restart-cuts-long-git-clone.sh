@@ -4,8 +4,9 @@
 # Expected: a response that still advances is finished.
 # Failure: the pack is cut after 30 s.
 # CONTROL=1: another node gets SIGTERM.
-source "$(dirname "$0")/lib.sh"
-start_cluster 3 0
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0
+start_tls_cluster 3 0
 for index in $(seq 16); do commit_random_file file$index 3000000; done
 git push -q $REMOTE main || fail_setup "the push failed"
 wait_until 30 is_healthy || fail_setup "the voters did not copy the push"

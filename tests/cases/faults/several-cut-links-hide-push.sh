@@ -5,9 +5,9 @@
 # Expected: every voter shows a push.
 # Failure: a voter that the leader cannot reach answers 503 for as long as the links are cut.
 # CONTROL=1: only the link between two followers is cut.
-# shellcheck source-path=SCRIPTDIR
-source "$(dirname "$0")/lib.sh"
-start_cluster 5 0
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0
+start_tls_cluster 5 0
 commit_random_file first 100
 git push -q "$REMOTE" main || fail_setup "the first push failed"
 leader=$(get_leader)

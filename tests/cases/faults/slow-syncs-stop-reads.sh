@@ -4,14 +4,14 @@
 # Expected: ref reads are slower, and succeed.
 # Failure: they get 503 after 10 s, for as long as the disks are slow.
 # CONTROL=1: strace adds only 1 ms.
-# shellcheck source-path=SCRIPTDIR
-source "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0
 delay_ms=${DELAY_MS:-300}
 ! is_control || delay_ms=1
 command -v strace >/dev/null || fail_setup "strace is not installed"
 mkdir "$WORK/cluster"
 mount -t tmpfs -o size=1g tmpfs "$WORK/cluster" || fail_setup "cannot mount a tmpfs"
-start_cluster 3 0
+start_tls_cluster 3 0
 commit_random_file first 100
 { git push -q "$REMOTE" main && wait_until 20 is_healthy; } || fail_setup "the first push failed"
 for name in voter1 voter2 voter3; do

@@ -4,8 +4,9 @@
 # Expected, as in 0.3.0: the push is accepted.
 # Failure: the spooled copy of the pack counts against the push, which is refused with "the disk is full".
 # CONTROL=1: no voter pauses.
-source "$(dirname "$0")/lib.sh"
-start_cluster 3 0
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0
+start_tls_cluster 3 0
 move_to_own_disk voter1
 commit_random_file first 100
 git push -q $REMOTE main || fail_setup "the first push failed"

@@ -5,9 +5,10 @@
 # Expected: the edge continues from another voter, as it does for the cache fills of a loaded edge, and the clone succeeds.
 # Failure: the edge cuts the pack, and the clone fails.
 # CONTROL=1: the edge has loaded the history before the clone, and a voter is killed in the same way.
-source "$(dirname "$0")/lib.sh"
-start_cluster 3 1
-stop_process edge1
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0
+start_tls_cluster 3 1
+kill_process edge1
 rm -rf $WORK/cluster/edge1/data
 for index in $(seq 12); do commit_random_file file$index 3000000; done
 git push -q $REMOTE main || fail_setup "the first push failed"
@@ -24,7 +25,7 @@ is_control || ! has_metric edge1 weir_edge_read_through_requests_total 0 || fail
 victim=voter1
 for name in voter2 voter3; do (($(read_metric $name weir_repository_sent_bytes_total) > $(read_metric $victim weir_repository_sent_bytes_total))) && victim=$name; done
 kill -0 $clone_pid || fail_setup "the clone ended before the fault"
-stop_process $victim
+kill_process $victim
 wait $clone_pid || {
   cat $WORK/clone.out
   report_wrong "the death of $victim cut a clone from edge1, which had no fault and a quorum"

@@ -5,17 +5,18 @@
 # Expected: the edge continues from another voter, whose pack has the same bytes.
 # Failure: each voter sorts the "shallow" lines by its own commit positions, so the responses differ and the clone fails.
 # CONTROL=1 leaves out --depth.
-source "$(dirname "$0")/lib.sh"
-start_cluster 3 1
-stop_process edge1
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0
+start_tls_cluster 3 1
+kill_process edge1
 rm -rf $WORK/cluster/edge1/data
 for index in $(seq 8); do commit_random_file file$index 3000000; done
 git push -q $REMOTE main || fail_setup "the first push failed"
-older=$(create_commit older)
+older=$(create_commit main older)
 sleep 1
-git push -q $REMOTE $(create_commit newer):refs/heads/newer && sleep 2 &&
+git push -q $REMOTE $(create_commit main newer):refs/heads/newer && sleep 2 &&
   git push -q $REMOTE $older:refs/heads/older || fail_setup "a push of a branch failed"
-stop_process voter2
+kill_process voter2
 rm -rf $WORK/cluster/voter2/{data,runtime}
 start_node voter2
 wait_until 40 git clone -q --bare --filter=blob:none ${URL[voter2]}/game.git $WORK/probe.git || fail_setup "voter2 did not catch up"
@@ -31,6 +32,6 @@ timeout --kill-after=2 100 git clone -q --bare "${options[@]}" ${URL[edge1]}/gam
 clone_pid=$!
 has_received_pack_bytes() { [ -n "$(find $WORK/clone.git/objects/pack -size +3M)" ]; }
 wait_until 60 has_received_pack_bytes && kill -0 $clone_pid || fail_setup "the clone is not running: $(cat $WORK/clone.out)"
-stop_process voter2
+kill_process voter2
 wait $clone_pid || report_wrong "the death of voter2 cut a clone from edge1: $(tail -2 $WORK/clone.out | xargs -d '\n'); $(grep -m1 -o 'a fetch.*differs.*' $WORK/edge1.log)"
 grep -q 'through voter voter2 is repeated' $WORK/edge1.log || fail_setup "the edge did not read through voter2"

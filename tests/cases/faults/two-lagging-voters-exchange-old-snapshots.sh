@@ -5,15 +5,16 @@
 # Expected: each installs a state snapshot from a current voter, and serves the push that it missed.
 # Failure: each asks the other first, gets a snapshot as old as its own state, and never asks a third voter.
 # CONTROL=1: voter2 starts only after voter1 has caught up.
-source "$(dirname "$0")/lib.sh"
-start_cluster 5 0 'retained_log_entries = 100'
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0
+start_tls_cluster 5 0 'retained_log_entries = 100'
 commit_random_file first 100
 git push -q $REMOTE main || fail_setup "the first push failed"
 export WEIR_URL=${URL[voter3]}
 sleep 2
-stop_process voter1 voter2
+kill_process voter1 voter2
 wait_until 20 git push -q $WEIR_URL/game.git main:refs/tags/missed || fail_setup "the push of the tag failed"
-python3 $CASES/../dependencies/append_entries.py $WEIR_URL 200 || fail_setup "cannot append the entries"
+python3 $HELPERS/append_entries.py $WEIR_URL 200 || fail_setup "cannot append the entries"
 sleep 3
 for name in voter1 voter2; do
   run_on_node $name nft "table ip faults { chain output { type filter hook output priority 0;

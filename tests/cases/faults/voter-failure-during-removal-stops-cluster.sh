@@ -6,8 +6,9 @@
 # Expected: the two running voters serve ref reads, and `member add` cancels the removal.
 # Failure: both refuse ref reads, and `member add` fails, for as long as the dead voter is down.
 # CONTROL=1: no voter dies.
-source "$(dirname "$0")/lib.sh"
-start_cluster 3 0
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0
+start_tls_cluster 3 0
 commit_random_file first 100
 git push -q $REMOTE main && wait_until 20 is_healthy || fail_setup "the first push failed"
 leaving=$(get_leader)
@@ -18,7 +19,7 @@ is_leaving() { weir admin member list | grep leaving; }
 kill -STOP ${PID[$leaving]}
 start_process removal weir admin member remove $leaving
 wait_until 20 is_leaving || fail_setup "the removal did not start: $(cat $WORK/removal.log)"
-is_control || stop_process ${followers[1]}
+is_control || kill_process ${followers[1]}
 kill -CONT ${PID[$leaving]}
 sleep 5
 timeout 15 git ls-remote $WEIR_URL/game.git || failures+=" ls-remote"

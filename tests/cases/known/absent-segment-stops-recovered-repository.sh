@@ -5,9 +5,9 @@
 # Expected: main, whose objects it has, can be cloned.
 # Failure: it serves no object of the repository.
 # CONTROL=1: it has the segment.
-# shellcheck source-path=SCRIPTDIR
-source "$(dirname "$0")/lib.sh"
-start_cluster 3
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 3 0
 commit_file first content
 { git push -q "$REMOTE" main && wait_until 20 is_healthy; } || fail_setup "the push failed"
 list_segments() { find "$WORK/voter1/repositories" -name '*.segment'; }

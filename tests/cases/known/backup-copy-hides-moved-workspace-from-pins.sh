@@ -3,8 +3,9 @@
 # Trigger: an older backup of the workspace is on one local disk, and the workspace moves to another local disk.
 # Expected: the base of its local branch is pinned, or a warning. Actual: the search stops at the backup; no pin, no warning, exit code 0.
 # CONTROL=1 makes no backup.
-. "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 commit_file readme text
 git switch -qc topic
 commit_file art.psd v1

@@ -3,8 +3,9 @@
 # Trigger: the workspace is on overlayfs, and an unrelated process maps a file outside it whose name contains a carriage return.
 # Expected: the sync succeeds. Failure: it exits with 1 and std::out_of_range, since it splits a line of /proc/PID/maps there.
 # Control: the name has no carriage return.
-. "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 commit_file readme old
 git push -q $REMOTE main
 mkdir $WORK/{lower,upper,scratch,merged}

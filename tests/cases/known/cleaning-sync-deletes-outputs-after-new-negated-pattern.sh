@@ -3,8 +3,9 @@
 # Trigger: the output directory is in a submodule, whose next commit adds a .gitignore with `!*/` and `!*.c`.
 # Expected: the outputs stay. Failure: the submodule is cleaned before its output directory gets a .gitignore, and loses *.c files.
 # Control: the new .gitignore has no negated pattern.
-. "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 weir admin repo create library >/dev/null || fail_setup "no library"
 commit_file main.c old
 git push -q $WEIR_URL/library.git main

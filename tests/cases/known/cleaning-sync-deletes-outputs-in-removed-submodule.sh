@@ -3,9 +3,9 @@
 # Trigger: the output directory is lib/out, and the new commit removes the submodule lib.
 # Expected: lib/out keeps its file. Failure: the forced switch removes lib whole, and the sync creates an empty lib/out.
 # CONTROL=1 keeps the submodule.
-# shellcheck source-path=SCRIPTDIR
-source "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 weir admin repo create library >/dev/null || fail_setup "no library"
 commit_file readme text
 git push -q "$WEIR_URL/library.git" main && git submodule -q add "$WEIR_URL/library.git" lib && git commit -qm submodule &&

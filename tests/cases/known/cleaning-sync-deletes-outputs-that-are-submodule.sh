@@ -2,9 +2,9 @@
 # Trigger: the output directory is the submodule lib itself.
 # Expected: `weir sync --force --clean` keeps its untracked file. Failure: the submodule's clean deletes it.
 # CONTROL=1 uses the output directory lib/out.
-# shellcheck source-path=SCRIPTDIR
-source "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 weir admin repo create library >/dev/null || fail_setup "no library"
 commit_file readme text
 git push -q "$WEIR_URL/library.git" main && git submodule -q add "$WEIR_URL/library.git" lib && git commit -qm submodule &&

@@ -3,8 +3,8 @@
 # Trigger: a mount's own configuration lists the driver in weir.skipFilter, and a cleaning sync removes that key.
 # Expected: the sync is refused, or the key stays. Failure: it exits with 0 and keeps the stored bytes, which a fresh clone refuses.
 # Control: the key is global.
-. "$(dirname "$0")/lib.sh"
-. "$CASES/mount.bash"
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
 commit_file readme text
 start_mount
 commit_file .gitattributes '*.psd filter=driver'

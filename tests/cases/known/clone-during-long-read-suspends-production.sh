@@ -6,14 +6,15 @@
 # Expected: production accepts pushes.
 # Failure: all voters suspend themselves.
 # Control: no voter is paused.
-. "$(dirname "$0")/lib.sh"
-start_process store python3 "$CASES/mock_object_store.py" "$WORK/store" $((PORT + 99))
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_process store python3 "$HELPERS/mock_object_store.py" "$WORK/store" $((PORT + 99))
 echo secret >"$WORK/secret-key"
 store_setting="object_store = {url = 'http://127.0.0.1:$((PORT + 99))/bucket', access_key = 'key', secret_key_file = 'secret-key', min_segment_size = '4MiB'}"
 list_tokens() { find "$WORK/store" -type f | grep writers | sort; }
 has_token() { list_tokens | grep -q .; }
 has_new_token() { list_tokens | grep -qvxFf "$WORK/old-tokens"; }
-start_cluster 3 "$store_setting"
+start_cluster 3 0 "$store_setting"
 wait_until 30 weir admin object-store enable --redundant || fail_setup "no object store"
 commit_file file first
 { push_commit "$WEIR_URL" main && wait_until 70 has_token; } || fail_setup "no push or no token"
@@ -22,7 +23,7 @@ sleep 3
 mkdir "$WORK/store2"
 ln -s "$WORK/store/objects" "$WORK/store2/objects"
 echo down >"$WORK/store2/mode"
-start_process store2 python3 "$CASES/mock_object_store.py" "$WORK/store2" $((PORT + 98))
+start_process store2 python3 "$HELPERS/mock_object_store.py" "$WORK/store2" $((PORT + 98))
 stop_node voter3
 save_image voter3 voter7
 start_node voter3

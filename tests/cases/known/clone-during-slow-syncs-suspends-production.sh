@@ -7,16 +7,16 @@
 # Failure: all voters suspend themselves. Two slow read barriers and the sleep between them exceed the gap of 5 s,
 #   so no quorum interval covers the time from `recover` to the start.
 # Control: the syncs are not slow.
-# shellcheck source-path=SCRIPTDIR
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
 voters=(voter1 voter2 voter3)
-start_process store python3 "$CASES/mock_object_store.py" "$WORK/store" $((PORT + 99))
+start_process store python3 "$HELPERS/mock_object_store.py" "$WORK/store" $((PORT + 99))
 echo secret >"$WORK/secret-key"
 store_setting="object_store = {url = 'http://127.0.0.1:$((PORT + 99))/bucket', access_key = 'key', secret_key_file = 'secret-key', min_segment_size = '4MiB'}"
 list_tokens() { find "$WORK/store" -type f | grep writers | sort; }
 has_token() { list_tokens | grep -q .; }
 has_new_token() { list_tokens | grep -qvxFf "$WORK/old-tokens"; }
-start_cluster 3 "$store_setting"
+start_cluster 3 0 "$store_setting"
 wait_until 30 weir admin object-store enable --redundant || fail_setup "no object store"
 commit_file file first
 { push_commit "$WEIR_URL" main && wait_until 70 has_token; } || fail_setup "no push or no token"

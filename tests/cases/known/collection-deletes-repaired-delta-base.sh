@@ -6,9 +6,9 @@
 # Expected: the file of main stays readable.
 # Failure: collection deletes the only intact copy of the base, and the file of main is lost.
 # Control: the second blob is not damaged.
-# shellcheck source-path=SCRIPTDIR
-source "$(dirname "$0")/lib.sh"
-start_cluster 1 "retention = '4s'"
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0 "retention = '4s'"
 git config core.compression 0
 head -c 20000 /dev/urandom >"$WORK/base"
 head -c 19000 "$WORK/base" >level.bin

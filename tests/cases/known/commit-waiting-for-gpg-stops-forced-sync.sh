@@ -3,8 +3,9 @@
 # Trigger: `git commit -a` of the last job waits for its signing program.
 # Expected: a forced sync succeeds. Failure: it exits with 3, since nothing proves that this Git holds index.lock.
 # Control: Git waits for its pre-commit hook.
-. "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 commit_file readme text
 git push -q $REMOTE main
 weir -q clone $REMOTE $WORK/workspace || fail_setup "no clone"

@@ -5,9 +5,9 @@
 #   --squash, --no-status and -u have the same effect.
 # Expected: the sync succeeds. Failure: it exits with 3, since the option is not in the list of known options.
 # CONTROL=1 uses --amend.
-# shellcheck source-path=SCRIPTDIR
-source "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 start_lock_project
 printf '%s\n' '#!/bin/sh' "touch $WORK/started" "sleep 60" >"$WORK/editor"
 chmod +x "$WORK/editor"

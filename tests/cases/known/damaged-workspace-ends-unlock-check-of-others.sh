@@ -4,9 +4,9 @@
 #   (an unmounted virtual workspace has the same effect). The second is intact and has an edit.
 # Expected: the edit refuses the unlock. Failure: the first error ends the loop, and both locks are released.
 # CONTROL=1 damages nothing.
-# shellcheck source-path=SCRIPTDIR
-source "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 commit_file other.psd v1
 start_lock_project
 url=$(git config remote.origin.url)

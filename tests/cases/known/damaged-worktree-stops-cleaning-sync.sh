@@ -4,8 +4,9 @@
 #   a full disk or a kill in `git worktree add`.
 # Expected: `sync --force --clean --clean-ignored` succeeds and removes the worktree. Failure: every such sync exits with 2.
 # Control: the .git file is intact.
-. "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 commit_file readme text
 git push -q $REMOTE main
 weir -q clone $REMOTE $WORK/workspace || fail_setup "no clone"

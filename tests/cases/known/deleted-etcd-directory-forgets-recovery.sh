@@ -5,9 +5,9 @@
 #   "A lost quorum", but it is not added yet. The data disk of voter1 is restored from before the recovery, and all three start.
 # Expected: no voter serves the old ref. Failure: voter2 and voter3 confirm the old history, and voter1 drops its record.
 # CONTROL=1 keeps etcd/ on voter2, and with it the file etcd/superseded.
-# shellcheck source-path=SCRIPTDIR
-source "$(dirname "$0")/lib.sh"
-start_cluster 3
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 3 0
 commit_file file first
 wait_until 40 push_commit "$WEIR_URL" main && wait_until 30 is_healthy || fail_setup "the first push failed"
 old_commit=$(git rev-parse HEAD)

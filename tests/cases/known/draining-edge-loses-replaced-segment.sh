@@ -4,9 +4,9 @@
 # Expected: the whole pack.
 # Failure: the edge accepts no connection, so the voter takes it for dead, and removes the replaced segment.
 # CONTROL=1 omits the SIGTERM.
-# shellcheck source-path=SCRIPTDIR
-. "$(dirname "$0")/lib.sh"
-start_cluster 1 "retention = '2s'"
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0 "retention = '2s'"
 configure_voter 2 1 "role = 'edge'" "retention = '2s'" "cache.edge_disk = '8MiB'" "drain_timeout = '5m'"
 sed -i '/^etcd\./d' "$WORK/voter2.toml"
 commit_random_files() { # NAME_PREFIX

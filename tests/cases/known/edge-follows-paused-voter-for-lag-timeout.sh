@@ -7,9 +7,9 @@
 # Failure: the paused voter has reported a head, and is not asked for another until the lag timeout ends. Until then no
 #   hedged barrier replaces it.
 # Control: no voter pauses.
-# shellcheck source-path=SCRIPTDIR
-. "$(dirname "$0")/../faults/lib.sh"
-start_cluster 3 1
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0
+start_tls_cluster 3 1
 commit_random_file first 100
 { git push -q "$REMOTE" main && wait_until 20 has_ref_value edge1 main "$(git rev-parse main)"; } || fail_setup "the first push failed"
 start_process reader sh -c "while :; do git ls-remote --heads ${URL[edge1]}/game.git; sleep .2; done"

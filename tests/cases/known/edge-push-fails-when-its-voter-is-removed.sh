@@ -6,8 +6,9 @@
 # Expected: the edge repeats the push on another voter, as it does when that voter is killed.
 # Failure: "remote unpack failed: node voterN is not current: the cluster has no voter voterN".
 # Control: the voter is killed, and not removed.
-. "$(dirname "$0")/lib.sh"
-start_cluster 3
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 3 0
 edge_url=http://127.0.0.1:$((PORT + 10))
 { grep '^voters\|^no_auth' "$WORK/voter1.toml"; printf '%s\n' "name = 'edge'" "role = 'edge'" "url = '$edge_url'" "data_directory = 'edge'"; } >"$WORK/edge.toml"
 start_node edge

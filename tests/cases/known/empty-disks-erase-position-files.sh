@@ -6,10 +6,10 @@
 # Expected: the voters refuse requests both times.
 # Failure: they found a new cluster, which calls the repository absent and overwrites both files. After the restore, main goes backwards.
 # Control: the voters do not boot before the restore.
-# shellcheck source-path=SCRIPTDIR
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
 voters=(voter1 voter2 voter3)
-start_cluster 3
+start_cluster 3 0
 commit_file file first
 { push_commit "$WEIR_URL" main && wait_until 20 is_healthy; } || fail_setup "the first push failed"
 stop_node "${voters[@]}"

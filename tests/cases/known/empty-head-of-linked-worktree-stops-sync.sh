@@ -2,8 +2,9 @@
 # Trigger: the HEAD file of a linked worktree is empty, as after a power loss in `git worktree add`. The main worktree then syncs.
 # Expected: an unforced and a forced sync succeed, as `git pull` does. Failure: they exit with 8.
 # Control: the HEAD file is intact.
-. "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 commit_file readme 1
 git push -q $REMOTE main
 weir -q clone $REMOTE $WORK/workspace || fail_setup "no clone"

@@ -4,8 +4,9 @@
 # Expected: the clone stays intact, as it does under `git gc`, since refs still reach those blobs.
 # Failure: it lacks blobs, and has no promisor remote to fetch them from.
 # Control: `git gc --prune=now` in place of `weir evict`.
-. "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 for version in 1 2 3; do
   head -c 200k /dev/urandom >art.psd
   git add .

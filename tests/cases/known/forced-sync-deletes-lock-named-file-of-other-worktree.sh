@@ -3,8 +3,9 @@
 # Trigger: two linked worktrees are inside their bare repository's directory. One has an edited Cargo.lock, and the other runs a forced sync.
 # Expected: the edit stays. Failure: the sync takes the file for a lock of Git, and deletes it.
 # Control: the worktrees are beside the repository.
-. "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 commit_file Cargo.lock old
 git push -q $REMOTE main main:topic
 git clone -q --bare --filter=blob:none $REMOTE $WORK/game.git && cd $WORK/game.git || fail_setup "no clone"

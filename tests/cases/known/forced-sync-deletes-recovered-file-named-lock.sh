@@ -3,8 +3,8 @@
 # Trigger: the name of an edited file ends with .lock, as Cargo.lock and yarn.lock do.
 # Expected: the copy is there after that sync. Failure: the sync takes it for a lock of Git, and deletes the only copy.
 # Control: the file is Cargo.toml.
-. "$(dirname "$0")/lib.sh"
-. "$CASES/mount.bash"
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
 is_control && name=Cargo.toml || name=Cargo.lock
 commit_file $name old
 commit_file other old

@@ -5,8 +5,9 @@
 # Expected: exit code 0, and the submodule is at its commit.
 # Failure: exit code 9, "Entry 'settings' not uptodate. Cannot merge". HEAD has moved, and the submodule has not.
 # CONTROL=1 edits the file without the bit.
-source "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 weir admin repo create library >/dev/null || fail_setup "no repository"
 git init -q library
 git config -f .gitmodules submodule.library.path library

@@ -3,8 +3,9 @@
 # Trigger: `weir sync --force` runs in another PID namespace while `git commit -a` waits in its hook.
 # Expected: the branch keeps its files. Failure: the sync removes index.lock, and Git commits the deletion of every file.
 # Control: the sync runs in Git's PID namespace.
-. "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 commit_file readme text
 git push -q $REMOTE main
 weir -q clone $REMOTE $WORK/workspace || fail_setup "no clone"
@@ -18,6 +19,6 @@ wait_until 30 test -e $WORK/started || fail_setup "the hook did not start"
 is_control && container=() || container=(unshare --pid --fork --mount-proc)
 "${container[@]}" weir -q sync --force
 touch $WORK/released
-wait_until 30 is_group_gone ${PID[commit]} || fail_setup "Git did not end"
+wait_until 30 has_exited ${PID[commit]} || fail_setup "Git did not end"
 git cat-file -e HEAD:readme || report_wrong "the branch has lost its files"
 report_right "the branch has its files"

@@ -4,8 +4,9 @@
 # Trigger: `git commit -a` waits for an editor, and has /dev/null as its standard input, as when a desktop program starts it.
 # Expected: the editor runs on. Failure: the sync takes it for a hook and sends it SIGKILL, and its warning names only Git.
 # Control: the standard input of Git is a file.
-. "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 commit_file readme text
 git push -q $REMOTE main
 weir -q clone $REMOTE $WORK/workspace || fail_setup "no clone"

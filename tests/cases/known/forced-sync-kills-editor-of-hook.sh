@@ -3,8 +3,9 @@
 # Trigger: the pre-commit hook of `git commit -a` has started an editor, and waits for it. A forced sync kills Git and the hook.
 # Expected: the editor runs on. Failure: it gets SIGKILL with the hook.
 # Control: the editor has its own session.
-. "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 commit_file readme text
 git push -q $REMOTE main
 weir -q clone $REMOTE $WORK/workspace || fail_setup "no clone"

@@ -4,8 +4,9 @@
 # Expected: the branch keeps its files. Failure: the sync takes that variable as proof that Git holds no lock, removes index.lock
 #   and exits with 0. Git then commits the deletion of every file.
 # Control: the check keeps the variable.
-. "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 commit_file readme text
 git push -q $REMOTE main
 weir -q clone $REMOTE $WORK/workspace || fail_setup "no clone"
@@ -20,6 +21,6 @@ start_process commit git commit -am edit
 wait_until 30 test -e $WORK/started || fail_setup "the hook did not start"
 weir -q sync --force
 touch $WORK/released
-wait_until 30 is_group_gone ${PID[commit]} || fail_setup "Git did not end"
+wait_until 30 has_exited ${PID[commit]} || fail_setup "Git did not end"
 git cat-file -e HEAD:readme || report_wrong "the branch has lost its files"
 report_right "the branch has its files"

@@ -3,8 +3,9 @@
 # Trigger: the pre-commit hook of `git commit -a` unsets Git's variables, as githooks(5) advises, and executes a slow program.
 # Expected: the branch keeps its files. Failure: the sync removes index.lock, and Git commits the deletion of every file.
 # Control: the hook keeps the variables.
-. "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 commit_file readme text
 git push -q $REMOTE main
 weir -q clone $REMOTE $WORK/workspace || fail_setup "no clone"
@@ -19,6 +20,6 @@ start_process commit git commit -am edit
 wait_until 30 test -e $WORK/started || fail_setup "the hook did not start"
 weir -q sync --force
 touch $WORK/released
-wait_until 30 is_group_gone ${PID[commit]} || fail_setup "Git did not end"
+wait_until 30 has_exited ${PID[commit]} || fail_setup "Git did not end"
 git cat-file -e HEAD:readme || report_wrong "the branch has lost its files"
 report_right "the branch has its files"

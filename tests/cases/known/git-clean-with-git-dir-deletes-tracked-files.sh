@@ -5,8 +5,9 @@
 # Expected: tracked files and their edits stay.
 # Failure: Git reads the index as absent, and deletes them.
 # Control: the same rename without GIT_DIR.
-. "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 commit_file edited v1
 commit_file directory/other v1
 git push -q $REMOTE main

@@ -4,8 +4,9 @@
 # Expected: the moved workspace is renewed. Failure: the snapshot's registered-id is rewritten in place, which also changes
 #   the workspace's hard link, so the search skips the workspace. The command warns once.
 # CONTROL=1 copies with `cp -a`.
-. "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 commit_file readme text
 git push -q $REMOTE main || fail_setup "no push"
 mkdir $WORK/disk && mount -t tmpfs none $WORK/disk && mkdir $WORK/disk/work || fail_setup "no file system"

@@ -6,9 +6,9 @@
 # Failure: each hedged read barrier selects the voter that answers first, and so cancels the transfer. The edge
 #   downloads the same entries again and again, and refuses ref reads meanwhile.
 # Control: the link has no rate limit.
-# shellcheck source-path=SCRIPTDIR
-. "$(dirname "$0")/../faults/lib.sh"
-start_cluster 3 1
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0
+start_tls_cluster 3 1
 commit_random_file first 100
 { git push -q "$REMOTE" main && wait_until 20 has_ref_value edge1 main "$(git rev-parse main)"; } || fail_setup "the first push failed"
 is_control || limit_download_rate edge1 "${LINK_RATE:-2mbit}"

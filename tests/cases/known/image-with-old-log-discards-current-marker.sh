@@ -6,14 +6,15 @@
 # Failure: voter2 removes that marker when it archives the old etcd/.
 # Control: the image of voter2 is from after `member add`.
 # DEFAULT_SETTINGS=1 has writable position files, and restores them with the images.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
 if [ "${DEFAULT_SETTINGS:-0}" = 1 ]; then
-  	start_cluster 3
+  	start_cluster 3 0
   	save_image() { cp -a "$WORK/$1" "$WORK/$2" && cp -a "$WORK/$1.toml.membership.position" "$WORK/$1.position"; }
 else
   	mkdir "$WORK/read-only"
   	mount -t tmpfs -o ro none "$WORK/read-only" || fail_setup "no mount"
-  	start_cluster 3 "membership_file = '$WORK/read-only/membership'"
+  	start_cluster 3 0 "membership_file = '$WORK/read-only/membership'"
 fi
 commit_file file first
 { wait_until 40 push_commit "$WEIR_URL" main && wait_until 30 is_healthy; } || fail_setup "the first push failed"

@@ -3,8 +3,9 @@
 # Trigger: a backup that excludes .git/objects is on an older local mount, and the workspace moves to another local disk.
 # Expected: later runs of `weir daemon renew-pins` exit with 0. Failure: the backup is registered, and every run exits with 6.
 # CONTROL=1 makes no backup.
-. "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 commit_file readme text
 git push -q $REMOTE main || fail_setup "no push"
 mkdir $WORK/disk $WORK/backup

@@ -4,9 +4,9 @@
 # Expected: after the lock is repeated and the workspace is synced, Git lists no change.
 # Failure: a partial copy named tmp_weir_* stays in the working tree, where `git add -A` stages it.
 # CONTROL=1 sends no signal. Needs root and setpriv.
-# shellcheck source-path=SCRIPTDIR
-source "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 git config --global core.sharedRepository group
 commit_file .gitattributes '*.psd lockable'
 head -c 200M /dev/zero >large.psd

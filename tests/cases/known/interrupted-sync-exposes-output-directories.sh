@@ -5,8 +5,9 @@
 # Expected: Git still ignores the outputs. Failure: the sync has removed out/.gitignore, so `git add -A` stages the outputs, and
 #   `git clean -fd` deletes them.
 # Control: the unforced sync is not interrupted.
-. "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 weir admin repo create library >/dev/null || fail_setup "no library"
 rules=$'*\n!*/\n!*.c\n!.gitignore\n!.gitmodules'
 commit_file .gitignore "$rules"
@@ -26,7 +27,7 @@ start_process sync env --default-signal=INT weir sync --recurse-submodules
 wait_until 30 test -e $WORK/started || fail_setup "the hook did not start"
 is_control || { kill -INT -- -${PID[sync]} && sleep 1; }
 touch $WORK/released
-wait_until 30 is_group_gone ${PID[sync]} || fail_setup "the sync did not end"
+wait_until 30 has_exited ${PID[sync]} || fail_setup "the sync did not end"
 git clean -qfd
 [ -e out/generated.c ] || report_wrong "git clean -fd has deleted out/generated.c"
 report_right "the output is ignored and kept"

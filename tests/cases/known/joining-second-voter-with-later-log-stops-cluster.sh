@@ -6,10 +6,10 @@
 #   voter1, sends its promotion request to etcd, and restores the etcd directory of voter1 from before one more entry.
 # Expected: the cluster serves the pushed ref. Failure: voter1 waits for voter2 to form a quorum, which needs voter1.
 # CONTROL=1 keeps the etcd directory of voter1.
-# shellcheck source-path=SCRIPTDIR
-source "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
 call_etcd() { curl -fsS -m 5 "http://127.0.0.1:$((PORT + 41))/v3/$1" -d "$2"; } # PATH JSON, on the member of voter1.
-start_cluster 1
+start_cluster 1 0
 commit_file file first
 wait_until 20 push_commit "$WEIR_URL" main || fail_setup "no push"
 

@@ -3,8 +3,9 @@
 # Trigger: a filter driver kills the sync at a new file of a submodule. The workspace then returns to its previous commit.
 # Expected: that sync succeeds, with the old files. Failure: it exits with 3, and the submodule has files of both commits.
 # Control: the driver works.
-. "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 weir admin repo create library >/dev/null || fail_setup "no library"
 commit_file .gitattributes 'z filter=driver'
 commit_file file old

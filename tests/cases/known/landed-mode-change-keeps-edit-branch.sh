@@ -6,8 +6,9 @@
 # Expected: bob gets the lock at main's version, which is the newest.
 # Failure: the lock is refused, and names art. list_missing_paths() asks only the history index about stored commits.
 # CONTROL=1 changes the file's content instead of its mode.
-source "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 path=build.sh edit_kind=${EDIT:-mode}
 is_control && edit_kind=content
 set_gitlink() { git update-index --add --cacheinfo "160000,${1}111111111111111111111111111111111111111,$path"; }

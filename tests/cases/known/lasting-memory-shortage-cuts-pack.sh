@@ -5,10 +5,10 @@
 # Expected: the response waits, and is then complete.
 # Failure: the pack is cut, or the node ends.
 # CONTROL=1: the shortage lasts 1 s.
-# shellcheck source-path=SCRIPTDIR
-source "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
 git config --global core.compression 0
-start_cluster 1
+start_cluster 1 0
 for index in $(seq 200); do head -c 100k /dev/urandom >"small$index"; done
 { git add . && git commit -qm small && git push -q "$REMOTE" main; } || fail_setup "the push failed"
 for index in 1 2; do head -c 20M /dev/urandom >"large$index"; done

@@ -3,11 +3,12 @@
 #   reach the store yet. Two old voters then boot. The recovered voter reaches the store, and stores its token.
 # Expected: the old voters are suspended once they read the token. Failure: they record a clone, and both clusters accept pushes.
 # Control: the recovered voter reaches the store from its start.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
 get_url() { echo "http://127.0.0.1:$((PORT + $1))"; }
 WEIR_URL=$(get_url 1)
 export WEIR_URL
-start_process store python3 "$CASES/mock_object_store.py" "$WORK/store" $((PORT + 99))
+start_process store python3 "$HELPERS/mock_object_store.py" "$WORK/store" $((PORT + 99))
 echo secret >"$WORK/secret-key"
 STORE="object_store = {url = 'http://127.0.0.1:$((PORT + 99))/bucket', access_key = 'key', secret_key_file = 'secret-key', min_segment_size = '4MiB'}"
 list_tokens() { find "$WORK/store" -type f | grep writers | sort; }
@@ -23,7 +24,7 @@ git commit -q --allow-empty -m first
 # The recovered voter reaches the same objects through a second endpoint, which can fail separately.
 mkdir "$WORK/store2"
 ln -s "$WORK/store/objects" "$WORK/store2/objects"
-start_process store2 python3 "$CASES/mock_object_store.py" "$WORK/store2" $((PORT + 98))
+start_process store2 python3 "$HELPERS/mock_object_store.py" "$WORK/store2" $((PORT + 98))
 SECOND_STORE=${STORE/:$((PORT + 99))/:$((PORT + 98))}
 has_new_token() { list_tokens | grep -qvxFf "$WORK/old-tokens"; }
 recover_without_route() { # INDEX

@@ -4,8 +4,9 @@
 # Expected: exit code 0, and a writable file with the same content.
 # Failure: exit code 9, at each repetition too.
 # CONTROL=1 leaves the file's owner. Needs root and setpriv.
-source "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 git config --global core.sharedRepository group
 commit_file .gitattributes '*.psd lockable'
 start_lock_project

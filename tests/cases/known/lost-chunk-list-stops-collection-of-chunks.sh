@@ -5,9 +5,9 @@
 # Expected: the chunks of the expired file are erased.
 # Failure: they stay, and `weir admin gc` fails.
 # CONTROL=1: the list is not damaged.
-# shellcheck source-path=SCRIPTDIR
-source "$(dirname "$0")/lib.sh"
-start_cluster 1 "retention = '1s'"
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0 "retention = '1s'"
 push_large_file() { # BRANCH
   head -c 6M /dev/urandom >file
   { git add file && git commit -qm file && git push -q "$REMOTE" "HEAD:refs/heads/$1"; } || fail_setup "the push failed"

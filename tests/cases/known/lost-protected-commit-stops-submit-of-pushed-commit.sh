@@ -5,9 +5,10 @@
 # Expected: it lands.
 # Failure: the submit is refused, since the damaged branch might have that commit.
 # Control: the commit is not pushed before its submit.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
 git config --global core.compression 0
-start_cluster 1
+start_cluster 1 0
 git checkout -q --orphan release && commit_file lost subject-of-lost-commit && git push -q $REMOTE release || fail_setup "no push"
 segment=$(echo "$WORK"/voter1/repositories/*/segments/*.segment)
 git checkout -q --orphan main && git rm -qrf . && commit_file file 1 && git push -q $REMOTE main || fail_setup "no second push"

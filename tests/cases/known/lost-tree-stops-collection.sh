@@ -5,10 +5,10 @@
 # Expected: the blob of the expired branch is deleted.
 # Failure: each cycle fails.
 # CONTROL=1: the tree is not damaged.
-# shellcheck source-path=SCRIPTDIR
-source "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
 git config --global core.compression 0
-start_cluster 1 "retention = '1s'"
+start_cluster 1 0 "retention = '1s'"
 commit_file name-in-lost-tree live
 git push -q "$REMOTE" main || fail_setup "the push failed"
 segment=$(echo "$WORK"/voter1/repositories/*/segments/*.segment)

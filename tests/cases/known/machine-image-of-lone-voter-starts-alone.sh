@@ -4,7 +4,8 @@
 # Expected: voter1 refuses requests, or serves the current refs.
 # Failure: it serves the old value of main, and acknowledges a push that the cluster lacks, until the others reach it.
 # Control: the image is from after the growth.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
 start_proxied_voter
 commit_file a first
 git push -q $REMOTE main || fail_setup "no push"

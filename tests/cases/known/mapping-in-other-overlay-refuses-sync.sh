@@ -3,8 +3,9 @@
 # Trigger: two overlayfs mounts have one workspace as their lower layer. A process maps a tracked file for writing in the first.
 # Expected: a sync in the second succeeds. Failure: it exits with 3, since both files have the same name and inode number.
 # Control: the mapping has ended.
-. "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 commit_file assets.db old
 git push -q $REMOTE main
 mkdir $WORK/lower

@@ -5,9 +5,9 @@
 # Expected: the submit lands: main has a copy of every commit of team, so the merge can undo nothing.
 # Failure: it is refused, since the second commit has changed the file after the first.
 # Control: team has only one commit before its submit to main.
-# shellcheck source-path=SCRIPTDIR
-. "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 git remote add origin "$REMOTE"
 commit_file feature.c v0 && git branch team && commit_file other.c 1 && git push -q origin main || fail_setup "no push"
 git switch -q team && commit_file feature.c v1 || fail_setup "no first edit"

@@ -4,9 +4,10 @@
 # Expected: stat and reads give the file's size and bytes, or an error.
 # Failure: stat gives the size 1, also after the blob is back.
 # Control: the mount syncs only after the second push.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
 git config --global weir.prefetchLimit 0
-start_cluster 1
+start_cluster 1 0
 commit_file readme first
 git push -q $REMOTE main
 stop_node voter1

@@ -2,8 +2,9 @@
 # Trigger: all three voters are paused, weir.retryTimeout is 8 s, and a mount reads a file that is not cached.
 # Expected: EIO after about 8 s. This script allows 17 s. Failure: each node adds 10 s.
 # Control: the voters are killed, so that connections are refused.
-. "$(dirname "$0")/lib.sh"
-start_cluster 3
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 3 0
 for name in a b c; do commit_file src/$name $name; done
 git push -q $REMOTE main
 git config --global weir.retryTimeout 8s

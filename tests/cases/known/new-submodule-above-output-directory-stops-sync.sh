@@ -2,9 +2,9 @@
 # Trigger: the output directory is lib/out, and the new commit adds the submodule lib.
 # Expected: the sync checks out the submodule. Failure: it exits with 3 after HEAD has moved.
 # CONTROL=1 uses the output directory out.
-# shellcheck source-path=SCRIPTDIR
-source "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 weir admin repo create library >/dev/null || fail_setup "no library"
 commit_file readme text
 git push -q "$WEIR_URL/library.git" main && git push -q "$REMOTE" main || fail_setup "no first commit"

@@ -6,11 +6,12 @@
 # Expected: the clone ends within 5 s, and has the tag. The script allows 8 s.
 # Failure: it waits for the whole earlier download, about 24 s.
 # Control: the tag is a lightweight one.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
 git config --global core.compression 0
 VOTER_URL=http://127.0.0.1:$((PORT + 61)) EDGE_URL=http://127.0.0.1:$((PORT + 2))
-start_process link python3 "$CASES/../storage/slow_link.py" "$WORK/is-slow" $((PORT + 1)):$((PORT + 61))
-start_cluster 1 "listen = '127.0.0.1:$((PORT + 61))'"
+start_process link python3 "$HELPERS/slow_link.py" "$WORK/is-slow" $((PORT + 1)):$((PORT + 61))
+start_cluster 1 0 "listen = '127.0.0.1:$((PORT + 61))'"
 printf '%s\n' "name = 'edge1'" "role = 'edge'" "url = '$EDGE_URL'" "data_directory = 'edge1'" "no_auth = true" \
   "$(grep '^voters' "$WORK/voter1.toml")" >"$WORK/edge1.toml"
 start_node edge1

@@ -4,7 +4,8 @@
 #   The retention of 2 s shortens the store's grace period, which is a day by default.
 # Expected: a clone succeeds. Failure: the branch lacks its file.
 # Control: the branch is not deleted.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
 start_evicted_project
 stop_node voter1
 save_image voter1 image

@@ -3,8 +3,9 @@
 # Trigger: voter1 is recovered, acknowledges a push, and is stopped. The other two start with their etcd data. There is no object store.
 # Expected: they refuse pushes. Failure: both clusters acknowledge an update of main from one old value.
 # Control: voter1 keeps running.
-. "$(dirname "$0")/lib.sh"
-start_cluster 3
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 3 0
 commit_file a base
 git push -q $REMOTE main && wait_until 30 is_healthy || fail_setup "no push"
 base=$(git rev-parse HEAD)

@@ -3,11 +3,12 @@
 # Trigger: all voters are down during `recover` (new URL, no option). Two old voters boot before the recovered voter first starts.
 # Expected: one cluster accepts pushes. Failure: the old voters take the recovery for a clone, and both do.
 # Control: the old voters boot after the recovered voter.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
 get_url() { echo "http://127.0.0.1:$((PORT + $1))"; }
 WEIR_URL=$(get_url 1)
 export WEIR_URL
-start_process store python3 "$CASES/mock_object_store.py" "$WORK/store" $((PORT + 99))
+start_process store python3 "$HELPERS/mock_object_store.py" "$WORK/store" $((PORT + 99))
 echo secret >"$WORK/secret-key"
 STORE="object_store = {url = 'http://127.0.0.1:$((PORT + 99))/bucket', access_key = 'key', secret_key_file = 'secret-key', min_segment_size = '4MiB'}"
 list_tokens() { find "$WORK/store" -type f | grep writers | sort; }

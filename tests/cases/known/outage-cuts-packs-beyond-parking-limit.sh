@@ -6,12 +6,12 @@
 # Expected: all continue when the store returns.
 # Failure: one pack ends with an error.
 # CONTROL=1: there are two clones.
-# shellcheck source-path=SCRIPTDIR
-source "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
 mkdir "$WORK/store"
 echo secret >"$WORK/secret-key"
-start_process store python3 "$CASES/mock_object_store.py" "$WORK/store" $((PORT + 99))
-start_cluster 1 "admission.outage_timeout = '2s'" "admission.pack_outage_timeout = '1h'" "admission.bulk.max_admitted = 2" \
+start_process store python3 "$HELPERS/mock_object_store.py" "$WORK/store" $((PORT + 99))
+start_cluster 1 0 "admission.outage_timeout = '2s'" "admission.pack_outage_timeout = '1h'" "admission.bulk.max_admitted = 2" \
   "object_store = {url = 'http://127.0.0.1:$((PORT + 99))/bucket', access_key = 'key', secret_key_file = 'secret-key', \
 min_segment_size = '4MiB', cache_size = '1MiB'}"
 wait_until 20 weir admin object-store enable --redundant || fail_setup "no object store"

@@ -4,8 +4,9 @@
 # Expected: both exit with 3. Failure: the first one's refused unmount makes the index unreadable (EIO) for the second,
 #   which warns and releases its lock beside the edit.
 # CONTROL=1 runs the commands in sequence.
-source "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 commit_file villain.psd v1
 start_lock_project
 workspace=$WORK/virtual

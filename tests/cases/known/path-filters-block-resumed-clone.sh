@@ -6,8 +6,9 @@
 # Expected: the repeated clone removes the submodule's abandoned index.lock, and succeeds.
 # Failure: it takes its own `git commit-graph write` for the possible owner of that lock, and fails.
 # CONTROL=1 sets commitGraph.changedPaths=false.
-source "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 weir admin repo create library >/dev/null || fail_setup "no repository"
 git init -q "$WORK/library" && cd "$WORK/library" || exit 2
 commit_file .gitattributes 'file filter=delay' && commit_file file content && git push -q "$WEIR_URL/library.git" main || fail_setup "no library"

@@ -3,8 +3,9 @@
 # Trigger: a workspace moves to a file system of a type that is not searched, and the server then deletes the branch that its work rests on.
 # Expected: the timer's command pins that commit. Failure: it does not find the workspace, and pins nothing.
 # Control: the move stays on the file system.
-. "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 commit_file readme text
 git switch -qc topic
 commit_file art.psd v1

@@ -3,8 +3,9 @@
 # Trigger: a local commit adds a directory that a fetched branch had too. That branch has expired, and `git gc --prune=now` runs.
 # Expected: the commit's file stays readable. Failure: Git has deleted its only copy.
 # Control: `weir pin` runs first.
-. "$(dirname "$0")/lib.sh"
-start_cluster 1 "retention = '1s'"
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0 "retention = '1s'"
 commit_file readme text
 git switch -qc abandoned
 commit_file library/file shared

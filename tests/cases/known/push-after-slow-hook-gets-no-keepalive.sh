@@ -8,9 +8,9 @@
 # Failure: the node's state is too old for the token, so it waits for a read barrier before it reads the request. The proxy
 #   closes the connection.
 # Control: the voters pause for the same 6.5 s of the request, but not before it.
-# shellcheck source-path=SCRIPTDIR
-. "$(dirname "$0")/../faults/lib.sh"
-start_cluster 3 0
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0
+start_tls_cluster 3 0
 start_process proxy socat -T 4 "TCP-LISTEN:22450,bind=$CLIENT_HOST,reuseaddr,fork" "TCP:${URL[voter1]#https://}"
 proxy_remote=https://$CLIENT_HOST:22450/game.git
 commit_random_file first 100

@@ -4,9 +4,9 @@
 # Expected: the push succeeds.
 # Failure: the server refuses the pack that the remote helper has written: "a delta chain is longer than 10000".
 # Control: the same commits are pushed to the HTTP URL, without the helper.
-# shellcheck source-path=SCRIPTDIR
-. "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 for index in $(seq 50); do echo 0 >"file$index"; done
 git add .
 start_lock_project

@@ -5,8 +5,9 @@
 # Expected: the push fails, or is in the new cluster.
 # Failure: it goes to a remembered node of the old cluster, and exits with 0.
 # Control: the name answers.
-. "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 configure_voter 2 2
 start_node voter2
 wait_until 40 is_healthy ${URL[voter2]} && weir admin --url ${URL[voter2]} repo create game >/dev/null || fail_setup "no second cluster"

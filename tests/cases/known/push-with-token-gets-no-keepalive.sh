@@ -6,9 +6,9 @@
 # Expected, as in 0.4.0: the node sends keepalives until the voters continue.
 # Failure: the check of the token waits for a read barrier before the request is read. The proxy closes the connection.
 # Control: the voters do not pause.
-# shellcheck source-path=SCRIPTDIR
-. "$(dirname "$0")/../faults/lib.sh"
-start_cluster 3 0
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0
+start_tls_cluster 3 0
 start_process proxy socat -T 4 "TCP-LISTEN:28443,bind=$CLIENT_HOST,reuseaddr,fork" "TCP:${URL[voter1]#https://}"
 proxy_remote=https://$CLIENT_HOST:28443/game.git
 commit_random_file first 100

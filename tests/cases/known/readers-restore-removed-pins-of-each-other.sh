@@ -6,8 +6,9 @@
 # Expected: the pin is gone after the first of them, and the erasure removes the file's bytes.
 # Failure: the pins are removed one reader at a time, and each that remains lets the other readers pin the content again.
 # Control: the renewals end before the removal.
-. "$(dirname "$0")/lib.sh"
-start_cluster 3 "retention = '8s'"
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 3 0 "retention = '8s'"
 commit_file readme first
 git switch -qc leak
 head -c 5000 /dev/urandom >secret.bin

@@ -6,7 +6,8 @@
 # Failure: recover and the service choose different default membership files. The service refuses the recovery and advises emptying the
 #   only data directory, or running recover again, which changes nothing.
 # Control: the directory is read-only for recover too.
-source "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
 mkdir -p $WORK/etc $WORK/var-lib/weir-membership
 cat >$WORK/sandboxed-server <<END
 #!/bin/sh
@@ -22,7 +23,10 @@ for index in 1 2 3; do configure_voter $index "1 2 3"; done
 sed "s|directory = '|&$WORK/|" $WORK/voter1.toml >$WORK/etc/node.toml
 start_service
 start_node voter2 voter3
-create_repository
+export WEIR_URL=${URL[voter1]}
+REMOTE=$WEIR_URL/game.git
+wait_until 60 is_healthy || fail_setup "no cluster: $(tail -3 "$WORK/voter1.log")"
+create_repository game
 commit_file a first
 git push -q $REMOTE main && wait_until 30 is_healthy || fail_setup "no push"
 stop_node voter1 voter2 voter3

@@ -4,10 +4,11 @@
 #   membership file and no object store, and acknowledges a push. The voters of the first recovery start. Needs libfaketime.
 # Expected: they stop. Failure: the voter of the later recovery stops.
 # Control: the clock is right.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
 library=$(compgen -G '/usr/lib/*/faketime/libfaketimeMT.so.1' | head -1)
 [ -n "$library" ] || fail_setup "no libfaketime"
-start_cluster 3
+start_cluster 3 0
 commit_file a base
 git push -q $REMOTE main && wait_until 30 is_healthy || fail_setup "no push"
 stop_node voter1 voter2 voter3

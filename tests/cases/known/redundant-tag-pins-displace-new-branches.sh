@@ -5,8 +5,9 @@
 # Expected: every branch is pinned.
 # Failure: 40 branches are refused at each renewal, which also renews the 789 redundant pins.
 # CONTROL=1 deletes the tags and the branches at once.
-source "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 commit_file file 1
 python3 - <<'END' | git fast-import --quiet || fail_setup "no history"
 def print_commit(ref, unix_time, parent):

@@ -5,9 +5,10 @@
 # Expected: the voter is added, or the refusal names the remedy of the manual: to delete etcd/ and state/.
 # Failure: it says that the voter belongs to another cluster and needs an empty data directory, which destroys the only copy.
 # Control: this release makes the recovery.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
 recover_at_new_url() {
-  start_cluster 3
+  start_cluster 3 0
   commit_file readme first
   push_commit "$WEIR_URL" main && sleep 2 && wait_until 20 is_healthy || fail_setup "no push"
   stop_node voter1 voter2 voter3

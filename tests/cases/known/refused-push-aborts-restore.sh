@@ -4,8 +4,9 @@
 # Trigger: weir pushes a large file to the empty target of a restore. That is refused, by a rule that is then removed.
 # Expected: the restore succeeds. Failure: it is refused, since the upload has committed segments.
 # Control: nobody pushes.
-. "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 head -c 8M /dev/urandom >art.psd
 git add art.psd
 start_lock_project

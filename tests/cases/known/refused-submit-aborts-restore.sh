@@ -5,8 +5,9 @@
 # Expected: the restore succeeds, at the latest when it is repeated.
 # Failure: the refused submit has committed segments. The restore fails, and the repetition is refused, although there is no ref.
 # Control: nobody submits.
-. "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 head -c 8M /dev/urandom >art.psd
 git add art.psd
 start_lock_project

@@ -3,8 +3,9 @@
 # Trigger: the output directory deps has a patched copy of a library at deps/lib, and a commit adds that library as a submodule there.
 # Expected: the refusal leaves the copy intact. Actual: it exits with 3 after deleting every unpatched file, and leaves a .git without an index.
 # CONTROL=1 makes deps no output directory.
-. "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 weir admin repo create library >/dev/null
 git init -q $WORK/library
 (cd $WORK/library && commit_file a.c a && commit_file b.c b && commit_file src/c.c c && git push -q $WEIR_URL/library.git main) || fail_setup "no library"

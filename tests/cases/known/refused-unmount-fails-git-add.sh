@@ -4,8 +4,9 @@
 # Trigger: two loops of refused `weir unmount` commands run beside `git add` in the mount.
 # Expected: Git succeeds. Actual: "Unable to create '.../.weir-ID/index.lock': Read-only file system".
 # CONTROL=1 runs no unmount.
-source "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 start_lock_project
 workspace=$WORK/virtual
 weir -q clone --virtual "$(git config remote.origin.url)" "$workspace" || fail_setup "no mount"

@@ -3,8 +3,9 @@
 # Trigger: `weir unmount` is refused repeatedly while `git status` runs in the mount. An unlock repeats such unmounts for 2 s.
 # Expected: Git succeeds. Failure: "index file open failed: Input/output error".
 # CONTROL=1 runs no unmount.
-source "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 start_lock_project
 workspace=$WORK/virtual
 weir -q clone --virtual "$(git config remote.origin.url)" "$workspace" || fail_setup "no mount"

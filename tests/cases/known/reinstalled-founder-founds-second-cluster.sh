@@ -5,7 +5,8 @@
 # Expected: voter1 refuses requests, or serves the repository.
 # Failure: it founds a new cluster, and serves that until the others reach it.
 # Control: its configuration lists all three voters.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
 start_proxied_voter
 commit_file a first
 git push -q $REMOTE main || fail_setup "no push"

@@ -6,8 +6,9 @@
 # Failure: a request that sees voter1 as the last active voter skips all checks, and its log entry follows the promotion of voter2.
 # Control: the removal starts after `member add` has ended.
 # The disk of voter2 is too small for the data. SMALL_DISK=0 omits that fault, and then shows the bug only in some runs.
-. "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 git config --global core.compression 0
 for index in $(seq ${PUSH_COUNT:-2}); do
   head -c 25M /dev/urandom >art$index

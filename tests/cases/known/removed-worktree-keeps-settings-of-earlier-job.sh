@@ -3,8 +3,9 @@
 # Trigger: the last job has set core.autocrlf, and has added a linked worktree below the workspace, which this sync removes.
 # Expected: the file has LF. Failure: the sync exits with 0 and no warning, keeps the setting for the removed worktree, and writes CRLF.
 # Control: there is no linked worktree.
-. "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 commit_file run.sh old
 git push -q $REMOTE main
 weir -q clone $REMOTE $WORK/workspace || fail_setup "no clone"

@@ -3,9 +3,9 @@
 # Trigger: the user has mounted the workspace under another group than the command has, as after `newgrp`.
 # Expected: the commit that its work rests on gets a pin. Failure: exit code 6, "only the user who mounted ... can enter it".
 # CONTROL=1 uses the same group. Needs root and setpriv.
-# shellcheck source-path=SCRIPTDIR
-source "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 commit_file readme text
 git switch -qc topic
 commit_file art.psd v1

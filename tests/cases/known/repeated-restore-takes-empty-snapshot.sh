@@ -4,8 +4,9 @@
 # Expected: the repository has its refs, or the command fails and names --snapshot, as it does for a snapshot with no repository.
 # Failure: it restores the new snapshot of the empty target, prints "Restored", and exits with 0. The repository has no ref.
 # Control: no backup runs during the restore.
-. "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 head -c 8M /dev/urandom >art.psd
 git add art.psd
 start_lock_project

@@ -5,11 +5,12 @@
 # Expected: voter2 reads the token and refuses pushes.
 # Actual: the token names only the URLs that the image knows. Both clusters acknowledge an update of main from one old value.
 # Control: the image is from when both were members.
-source "$(dirname "$0")/lib.sh"
-start_process store python3 "$CASES/mock_object_store.py" $WORK/store $((PORT + 99))
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_process store python3 "$HELPERS/mock_object_store.py" $WORK/store $((PORT + 99))
 echo secret >$WORK/secret-key
 STORE="object_store = {url = 'http://127.0.0.1:$((PORT + 99))/bucket', access_key = 'key', secret_key_file = 'secret-key', min_segment_size = '4MiB'}"
-start_cluster 1 "$STORE"
+start_cluster 1 0 "$STORE"
 weir admin object-store enable --redundant >/dev/null || fail_setup "no object store"
 head -c 6M /dev/urandom >art.psd
 git add . && git commit -qm art && git push -q $REMOTE main || fail_setup "no push"

@@ -6,8 +6,9 @@
 # Expected: success, a cut connection, or "may or may not have taken effect".
 # Failure: Git prints "remote rejected". The search for the first copy covers only the last 10,000 ids of the whole cluster.
 # CONTROL=1 creates 100 tags.
-. "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 weir admin repo create other >/dev/null || fail_setup "no second repository"
 commit_file file 1
 { git push -q "$REMOTE" main && git push -q "$WEIR_URL/other.git" main; } || fail_setup "no push"
@@ -19,7 +20,7 @@ lines = [f"{'0' * 40} {sys.argv[1]} {name}\n" for name in names]
 pack = b"PACK\0\0\0\2\0\0\0\0"
 sys.stdout.buffer.write("".join(f"{len(line) + 4:04x}{line}" for line in lines).encode() + b"0000" + pack + hashlib.sha1(pack).digest())
 END
-start_process proxy python3 "$CASES/push_proxy.py" $((PORT + 12)) drop-response "$WORK"
+start_process proxy python3 "$HELPERS/push_proxy.py" $((PORT + 12)) drop-response "$WORK"
 wait_until 10 test -e "$WORK/proxy.ready" || fail_setup "no proxy"
 commit_file file 2
 pushed_id=$(git rev-parse HEAD)

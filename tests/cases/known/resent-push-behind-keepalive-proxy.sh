@@ -5,11 +5,12 @@
 # Expected: the branch stays deleted.
 # Failure: Git's HTTP library sends the push again, and the branch is back.
 # Control: the proxy closes each connection after one request.
-. "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 commit_file file 1
 git push -q $REMOTE main || fail_setup "no push"
-start_process proxy python3 $CASES/push_proxy.py $((PORT + 12)) drop-response $WORK
+start_process proxy python3 $HELPERS/push_proxy.py $((PORT + 12)) drop-response $WORK
 wait_until 10 test -e $WORK/proxy.ready && git config http.proxy http://127.0.0.1:$((PORT + 12)) || fail_setup "no proxy"
 ! is_control || git config http.extraHeader 'Connection: close'
 git push $REMOTE main:refs/heads/topic >$WORK/push.log 2>&1 &

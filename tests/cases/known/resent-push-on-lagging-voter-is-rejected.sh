@@ -5,16 +5,16 @@
 # Expected: success, a cut connection, or "may or may not have taken effect".
 # Failure: Git prints a definite refusal, although the ref has the pushed value.
 # CONTROL=1 leaves that voter its quorum.
-# shellcheck source-path=SCRIPTDIR
-. "$(dirname "$0")/lib.sh"
-start_cluster 3
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 3 0
 commit_file file 1
 git push -q "$REMOTE" main || fail_setup "no push"
 wait_until 20 read_ref "${URL[voter3]}" main || fail_setup "voter3 does not serve the repository"
 kill -STOP -- "-${PID[voter3]}"
 commit_file file 2
 wait_until 40 push_commit "$WEIR_URL" main || fail_setup "no push without voter3"
-start_process proxy python3 "$CASES/push_proxy.py" $((PORT + 12)) drop-response "$WORK"
+start_process proxy python3 "$HELPERS/push_proxy.py" $((PORT + 12)) drop-response "$WORK"
 wait_until 10 test -e "$WORK/proxy.ready" || fail_setup "no proxy"
 commit_file file 3
 timeout --kill-after=2 90 git -c http.proxy="http://127.0.0.1:$((PORT + 12))" push "$REMOTE" main >"$WORK/push.log" 2>&1 &

@@ -6,9 +6,9 @@
 # Failure: Git sends the push again and prints "remote rejected". The edge adds a new nonce to each copy, and the voter
 #   looks for an earlier copy only if a push has no nonce.
 # CONTROL=1 pushes to the voter.
-# shellcheck source-path=SCRIPTDIR
-. "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 configure_voter 2 1 "role = 'edge'"
 sed -i '/^etcd\./d' "$WORK/voter2.toml"
 start_node voter2
@@ -16,7 +16,7 @@ commit_file file 1
 git push -q "$REMOTE" main || fail_setup "no push"
 wait_until 30 read_ref "${URL[voter2]}" main || fail_setup "no edge: $(tail -3 "$WORK/voter2.log")"
 is_control && push_url=$REMOTE || push_url=${URL[voter2]}/game.git
-start_process proxy python3 "$CASES/push_proxy.py" $((PORT + 12)) drop-response "$WORK"
+start_process proxy python3 "$HELPERS/push_proxy.py" $((PORT + 12)) drop-response "$WORK"
 wait_until 10 test -e "$WORK/proxy.ready" || fail_setup "no proxy"
 commit_file file 2
 pushed_id=$(git rev-parse HEAD)

@@ -5,8 +5,9 @@
 # Expected: the lock is refused, or it holds after the restore, or the restore is refused.
 # Failure: the restore exits with 0 and erases the lock. bob then locks the same file and lands an edit.
 # Control: ada locks the file after the restore.
-. "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 head -c 8M /dev/urandom >art.psd
 git add art.psd
 start_lock_project

@@ -4,8 +4,9 @@
 # Expected: the protection is refused, or it holds after the restore, or the restore is refused.
 # Failure: the restore exits with 0 and erases the protection, so a user deletes the branch. Only the client checks, before the upload.
 # Control: the branch is protected after the restore.
-. "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 head -c 8M /dev/urandom >art.psd
 git add art.psd
 start_lock_project

@@ -7,9 +7,10 @@
 #   Each voter moves state/ to state.damaged, and no ref can be read.
 # Control: the voters are stopped before the copy.
 # Known issue: a running node deletes the table files that are copied into its state/.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
 voters="voter1 voter2 voter3"
-start_cluster 3 "retained_log_entries = 8"
+start_cluster 3 0 "retained_log_entries = 8"
 for index in $(seq 25); do
   commit_file file $index
   wait_until 30 push_commit "$WEIR_URL" main || fail_setup "push $index failed"

@@ -3,8 +3,9 @@
 # Trigger: the data directories and position files of all voters are restored from images, without `recover`.
 # Expected: the voters refuse requests. Failure: main goes back to its value in the images.
 # Control: the position files are kept.
-. "$(dirname "$0")/lib.sh"
-start_cluster 3
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 3 0
 commit_file a first
 git push -q $REMOTE main && wait_until 30 is_healthy || fail_setup "no push"
 first=$(git rev-parse HEAD)

@@ -4,8 +4,9 @@
 # Expected: ada, whose HEAD is the trunk, is granted the lock.
 # Failure: it is refused, and names bob's branch.
 # Control: bob's branch has another name.
-. "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 start_lock_project
 weir -q lock hero.psd && commit_file hero.psd ada && git push -q origin HEAD:refs/heads/repaint && weir -q unlock hero.psd &&
   git push -q origin :repaint && git reset -q --hard origin/main || fail_setup "no abandoned edit branch"

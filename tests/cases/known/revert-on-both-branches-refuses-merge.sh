@@ -6,9 +6,9 @@
 # Expected, as in 0.4.0: the submit lands, since neither branch nor the merge has the reverted line.
 # Failure: it is refused as a second landing. No commit of main after the copy has team's version of the whole file.
 # Control: main reverts the commit before it edits the other line. The merge has the same files.
-# shellcheck source-path=SCRIPTDIR
-. "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 git remote add origin "$REMOTE"
 edit_last_line() { commit_file feature.c "$(sed '$s/.*/edited/' feature.c)"; }
 { commit_file feature.c "$(seq 9)" && git branch team && commit_file other.c 1 && git push -q origin main; } || fail_setup "no push"

@@ -5,9 +5,9 @@
 # Expected: bob, whose HEAD is the trunk, is granted the lock, as he was at the same commit before.
 # Failure: it is refused, and tells him to merge the reverted branch.
 # Control: bob reverts his edit, in place of the restoration.
-# shellcheck source-path=SCRIPTDIR
-. "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 start_lock_project
 weir -q lock hero.psd && git switch -qc art && commit_file hero.psd v2 && git push -q origin art || fail_setup "no edit branch"
 (cd "$WORK/bob" && commit_file other 1 && git push -q origin main) || fail_setup "main has not moved"

@@ -3,9 +3,9 @@
 # Trigger: ada's edit branch art is submitted to main as a replay, and reverted. One restoration drops the replay and the revert.
 # Expected: bob is refused the lock, since art is unmerged again. Failure: it is granted.
 # Control: there is no revert.
-# shellcheck source-path=SCRIPTDIR
-. "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 start_lock_project
 weir -q lock hero.psd && git switch -qc art && commit_file hero.psd v2 && git push -q origin art || fail_setup "no edit branch"
 (cd "$WORK/bob" && commit_file other 1 && git push -q origin main) || fail_setup "main has not moved"

@@ -5,9 +5,9 @@
 # Expected: the submit lands.
 # Failure: it is refused, since the fix "was removed from main".
 # Control: the unrelated push is not undone.
-# shellcheck source-path=SCRIPTDIR
-. "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 commit_file fix.c v1
 git push -q "$REMOTE" main || fail_setup "no push"
 git remote add origin "$REMOTE"

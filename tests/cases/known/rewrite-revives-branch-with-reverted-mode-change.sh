@@ -4,8 +4,9 @@
 #   A force-push then drops only the secret, and keeps the copy and its revert. EDIT=gitlink moves a submodule instead.
 # Expected: bob gets the lock at main's version. Failure: art is an edit branch again, and the lock is refused.
 # CONTROL=1 changes the file's content instead of its mode.
-source "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 path=build.sh
 set_gitlink() { git update-index --add --cacheinfo "160000,${1}111111111111111111111111111111111111111,$path"; }
 if [ "${EDIT:-mode}" = gitlink ] && ! is_control; then set_gitlink 1 && git commit -qm gitlink; else commit_file $path v1; fi

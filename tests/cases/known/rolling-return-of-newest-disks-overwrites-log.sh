@@ -8,12 +8,12 @@
 # Failure: the last voter with an image has the highest Raft term, and its snapshot overwrites the etcd logs on the newest disks.
 #   All three voters go on refusing, although each has its newest disk.
 # Control: all three disks return at once.
-# shellcheck source-path=SCRIPTDIR
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
 voters=(voter1 voter2 voter3)
 has_etcd_snapshots() { for name in "${voters[@]}"; do find "$WORK/$name/etcd" -name '*.snap' | grep . || return 1; done; }
 has_refused() { curl -s -m 15 "${URL[voter1]}/game.git/info/refs?service=git-receive-pack" | grep 'rolled back'; }
-start_cluster 3
+start_cluster 3 0
 commit_file file first
 { push_commit "$WEIR_URL" main && wait_until 20 is_healthy; } || fail_setup "the first push failed"
 stop_node "${voters[@]}"

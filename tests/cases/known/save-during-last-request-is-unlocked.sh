@@ -4,11 +4,12 @@
 # Expected: the file is still locked afterwards, since it has an unsubmitted edit.
 # Failure: the lock is released, with a warning.
 # Control: the file is saved before the command.
-. "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 start_lock_project
 weir -q lock hero.psd && commit_file hero.psd v2 || fail_setup "no locked edit"
-start_process proxy python3 $CASES/push_proxy.py $((PORT + 12)) delay $WORK
+start_process proxy python3 $HELPERS/push_proxy.py $((PORT + 12)) delay $WORK
 wait_until 10 test -e $WORK/proxy.ready && git config http.proxy http://127.0.0.1:$((PORT + 12)) || fail_setup "no proxy"
 ! is_control || { echo edit >hero.psd && touch $WORK/resume; }
 weir submit --unlock >$WORK/submit.log 2>&1 &

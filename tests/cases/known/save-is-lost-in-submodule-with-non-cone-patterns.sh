@@ -3,8 +3,9 @@
 # Trigger: a file of a submodule with sparse patterns that are not a cone is saved while Git checks that out. A filter driver of an earlier file saves it.
 # Expected: the save is kept. Failure: Git overwrites it, and the sync exits with 0.
 # Control: the patterns are a cone, so weir writes the files.
-. "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 weir admin repo create library >/dev/null
 git init -q $WORK/library
 publish_library() ( # CONTENT

@@ -4,8 +4,9 @@
 # Trigger: the patterns have cone form, core.sparseCheckoutCone is unset, and a file is saved during the update.
 # Expected: the save is kept. Actual: Git overwrites it, and the sync exits with 0.
 # CONTROL=1 keeps the setting.
-. "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 weir admin repo create library >/dev/null
 git init -q $WORK/library
 publish_library() ( # CONTENT

@@ -3,11 +3,12 @@
 #   starts. It is later recovered at a third URL with no option. The two old voters then boot.
 # Expected: they refuse pushes. Failure: they record a clone, and both clusters acknowledge an update of main from one old value.
 # Control: no second recovery.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
 get_url() { echo "http://127.0.0.1:$((PORT + $1))"; }
 WEIR_URL=$(get_url 1)
 export WEIR_URL
-start_process store python3 "$CASES/mock_object_store.py" "$WORK/store" $((PORT + 99))
+start_process store python3 "$HELPERS/mock_object_store.py" "$WORK/store" $((PORT + 99))
 echo secret >"$WORK/secret-key"
 STORE="object_store = {url = 'http://127.0.0.1:$((PORT + 99))/bucket', access_key = 'key', secret_key_file = 'secret-key', min_segment_size = '4MiB'}"
 list_tokens() { find "$WORK/store" -type f | grep writers | sort; }

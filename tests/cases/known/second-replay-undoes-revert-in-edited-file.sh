@@ -4,9 +4,9 @@
 # Expected: the revert stays, or the submit of the merge is refused.
 # Failure: Git's merge makes the change again, and the submit lands.
 # Control: main does not edit the other line.
-# shellcheck source-path=SCRIPTDIR
-. "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 git remote add origin "$REMOTE"
 commit_file feature.c "$(seq 9)" && git branch fix && commit_file other.c 1 && git push -q origin main main:team || fail_setup "no push"
 git switch -q fix && commit_file feature.c "$(seq 9 | sed 1s/.*/broken/)" || fail_setup "no edit"

@@ -3,8 +3,9 @@
 # Trigger: the submodule's node is down, and each new connection of the client takes 3.5 s, here in an HTTP proxy.
 # Expected: the sync uses another node. Failure: it exits with 3, and has skipped every node whose probe took over 3 s.
 # Control: the proxy has no delay.
-. "$(dirname "$0")/lib.sh"
-start_cluster 3
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 3 0
 weir admin repo create library >/dev/null || fail_setup "no library"
 commit_file file old
 git push -q $WEIR_URL/library.git main

@@ -3,11 +3,12 @@
 #   a quorum, and is shut down. The recovered voter starts and stores its token. voter2 and voter3 then boot.
 # Expected: they are suspended. Failure: voter2 records a clone, and both clusters acknowledge an update of main from one old value.
 # Control: voter2 is not paused. It runs alone for the same time.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
 get_url() { echo "http://127.0.0.1:$((PORT + $1))"; }
 WEIR_URL=$(get_url 1)
 export WEIR_URL
-start_process store python3 "$CASES/mock_object_store.py" "$WORK/store" $((PORT + 99))
+start_process store python3 "$HELPERS/mock_object_store.py" "$WORK/store" $((PORT + 99))
 echo secret >"$WORK/secret-key"
 STORE="object_store = {url = 'http://127.0.0.1:$((PORT + 99))/bucket', access_key = 'key', secret_key_file = 'secret-key', min_segment_size = '4MiB'}"
 list_tokens() { find "$WORK/store" -type f | grep writers | sort; }

@@ -8,9 +8,9 @@
 # Failure: voter2 confirms the history while its etcd member is stopped, without a check of its recorded position. voter1 has not
 #   copied that position, since merge_position() skips a voter with a later history. voter1 and voter3 serve the old ref.
 # Control: no recovery. LOST_DISK=1 empties the disk of voter2 instead of restoring its image.
-# shellcheck source-path=SCRIPTDIR
-. "$(dirname "$0")/lib.sh"
-start_cluster 3
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 3 0
 commit_file file first
 { wait_until 40 push_commit "$WEIR_URL" main && wait_until 30 is_healthy; } || fail_setup "the first push failed"
 first=$(git rev-parse HEAD)

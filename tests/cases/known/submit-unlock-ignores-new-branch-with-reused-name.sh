@@ -5,8 +5,9 @@
 #   release, creates a new hotfix from release with an unpushed edit, and submits another edit to release with --unlock.
 # Expected: exit code 3. Failure: the lock of release is released, since the new branch starts at a value that was pushed.
 # CONTROL=1 gives the new branch another name.
-source "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 start_lock_project
 git push -q origin main:release && weir admin rule set game lock-scope release >/dev/null || fail_setup "no scope"
 git switch -q release && git switch -qc hotfix && commit_file notes.txt fix && git push -q origin hotfix || fail_setup "no first hotfix"

@@ -6,9 +6,9 @@
 # Failure: many still run. A superseded command chooses its next request number before its delay of up to 20 s, so
 #   each command that is answered during the delay supersedes it again.
 # CONTROL=1: the unlocks run one at a time.
-# shellcheck source-path=SCRIPTDIR
-source "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 for index in {1..60}; do echo 1 | tee "old$index.psd" >"new$index.psd"; done
 git add .
 start_lock_project

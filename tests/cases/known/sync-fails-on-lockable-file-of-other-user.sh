@@ -3,8 +3,9 @@
 # Trigger: a commit makes a file lockable that another member of the group has checked out, so chmod(2) fails with EPERM.
 # Expected: the sync completes. Failure: it exits with 9, and so does every later one.
 # CONTROL=1 leaves the file's owner. Needs root and setpriv.
-source "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 git config --global core.sharedRepository group
 start_lock_project
 (cd ../source && commit_file .gitattributes '*.psd lockable' && git push -q $REMOTE main) || fail_setup "no push"

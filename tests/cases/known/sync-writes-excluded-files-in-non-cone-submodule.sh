@@ -3,8 +3,9 @@
 # Trigger: the submodule has the non-cone patterns '/*' '!/*/' '/assets/ui/', which exclude assets/big.bin.
 # Expected: the sync writes no excluded file. Actual: it reads the patterns as a cone, and writes assets/big.bin.
 # CONTROL=1 adds a wildcard pattern that matches nothing, so weir leaves the checkout to Git.
-. "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 weir admin repo create library >/dev/null
 git init -q $WORK/library
 publish_library() ( # CONTENT

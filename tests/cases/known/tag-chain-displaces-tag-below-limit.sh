@@ -5,9 +5,9 @@
 # Expected: the older tag is pinned.
 # Failure: the chain takes the rest of the quota, since the tags are reordered only if there are over 800.
 # CONTROL=1: the chain has 900 tags.
-# shellcheck source-path=SCRIPTDIR
-source "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 commit_file file 1
 is_control && tag_count=900 || tag_count=790
 python3 - "$tag_count" <<'END' | git fast-import --quiet || fail_setup "no history"

@@ -3,8 +3,9 @@
 # Trigger: ada holds the default lock. In one push, bob deletes release/1, and creates release/1/fix and a tag with an edit.
 # Expected: the push succeeds, since the log applies deletions first. Failure: the tag is refused.
 # CONTROL=1 deletes release/1 in an earlier push.
-source "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 start_lock_project
 git push -q origin main:release/1 && weir admin rule set game lock-scope 'release/*' >/dev/null && weir -q lock hero.psd >/dev/null || fail_setup "no lock"
 cd "$WORK/bob" && commit_file hero.psd bob && git tag v1.0 || fail_setup "no tag"

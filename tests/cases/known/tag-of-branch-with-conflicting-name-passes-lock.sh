@@ -4,8 +4,9 @@
 #   The log rejects the branch, since release/1 exists. No race is needed.
 # Expected: the tag is refused too. Failure: the tag is created, and no branch has its commit.
 # CONTROL=1 pushes only the tag.
-source "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 start_lock_project
 git push -q origin main:release/1 && weir admin rule set game lock-scope 'release/*' >/dev/null && weir -q lock hero.psd >/dev/null || fail_setup "no lock"
 cd "$WORK/bob" && commit_file hero.psd bob && git tag v1.0 || fail_setup "no tag"

@@ -5,12 +5,13 @@
 # Expected: the scrub skips the objects that it cannot read.
 # Failure: a refused request fails at offset 0 each time, so the scrub records an intact object as DAMAGED.
 # CONTROL=1 leaves out the throttling.
-source "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
 mkdir $WORK/store
 echo secret >$WORK/secret-key
-sed 's/fault == "throttle" and/& not re.fullmatch(r"bytes=(\\d+)-\\1", self.headers.get("Range", "")) and/' $CASES/mock_object_store.py >$WORK/store.py
+sed 's/fault == "throttle" and/& not re.fullmatch(r"bytes=(\\d+)-\\1", self.headers.get("Range", "")) and/' $HELPERS/mock_object_store.py >$WORK/store.py
 start_process store python3 $WORK/store.py $WORK/store $((PORT + 99))
-start_cluster 1 "storage.scrub_interval = '1s'" "object_store = {url = 'http://127.0.0.1:$((PORT + 99))/bucket', \
+start_cluster 1 0 "storage.scrub_interval = '1s'" "object_store = {url = 'http://127.0.0.1:$((PORT + 99))/bucket', \
 access_key = 'key', secret_key_file = 'secret-key', min_segment_size = '4MiB'}"
 wait_until 20 weir admin object-store enable --redundant || fail_setup "no object store"
 for index in 1 2 3; do head -c 2M /dev/urandom >file$index; done

@@ -4,11 +4,12 @@
 # Expected: the commit does not land, since the last answer was a refusal.
 # Failure: the first request arrives, and it lands.
 # Control: the first request never arrives.
-. "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 start_lock_project
 cd $WORK/source || exit 2
-start_process proxy python3 $CASES/push_proxy.py $((PORT + 12)) drop-request $WORK
+start_process proxy python3 $HELPERS/push_proxy.py $((PORT + 12)) drop-request $WORK
 wait_until 10 test -e $WORK/proxy.ready && git config http.proxy http://127.0.0.1:$((PORT + 12)) || fail_setup "no proxy"
 git config http.extraHeader 'Connection: close'
 commit_file hero.psd v2

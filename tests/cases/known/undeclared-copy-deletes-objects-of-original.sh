@@ -4,7 +4,8 @@
 #   with an evicted file. The original then returns. The retention of 2 s shortens the store's grace period, which is a day by default.
 # Expected: the original serves the branch. Failure: the copy has deleted its object.
 # Control: the copy deletes no branch.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
 start_evicted_project
 stop_node voter1
 save_image voter1 original

@@ -4,11 +4,12 @@
 # Expected: they read the token and refuse pushes, or recover demands an option.
 # Failure: both clusters acknowledge an update of main from one old value.
 # Control: recover gets --replace.
-. "$(dirname "$0")/lib.sh"
-start_process store python3 "$CASES/mock_object_store.py" $WORK/store $((PORT + 99))
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_process store python3 "$HELPERS/mock_object_store.py" $WORK/store $((PORT + 99))
 echo secret >$WORK/secret-key
 STORE="object_store = {url = 'http://127.0.0.1:$((PORT + 99))/bucket', access_key = 'key', secret_key_file = 'secret-key', min_segment_size = '4MiB'}"
-start_cluster 3 "$STORE"
+start_cluster 3 0 "$STORE"
 weir admin object-store enable --redundant >/dev/null || fail_setup "no object store"
 head -c 6M /dev/urandom >art.psd
 git add .

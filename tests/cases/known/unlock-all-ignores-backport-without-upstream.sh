@@ -4,9 +4,9 @@
 # Trigger: ada locks hero.psd in the scope release, cherry-picks main's fix to a branch with no upstream, and unlocks on main.
 # Expected: exit code 3, and the lock stays.
 # CONTROL=1 sets the upstream of that branch to release.
-# shellcheck source-path=SCRIPTDIR
-source "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 start_lock_project
 git push -q origin main:release && weir admin rule set game lock-scope release >/dev/null || fail_setup "no scope"
 commit_file hero.psd fix && git push -q origin main || fail_setup "no fix on main"

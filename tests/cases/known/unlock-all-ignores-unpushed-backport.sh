@@ -5,8 +5,9 @@
 # Failure: the lock is released with no warning, since the edit is compared with the upstream of the current branch.
 #   bob locks and submits the file on release, and ada's commit conflicts.
 # CONTROL=1 runs the unlock on release.
-source "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 start_lock_project
 git push -q origin main:release && weir admin rule set game lock-scope release >/dev/null || fail_setup "no scope"
 commit_file hero.psd fix && git push -q origin main || fail_setup "no fix on main"

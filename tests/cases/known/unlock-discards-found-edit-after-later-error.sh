@@ -5,8 +5,9 @@
 # Expected: exit code 3, since finding the uncommitted edit needs no server.
 # Failure: the edit is found, the later query about the branch fails, and the lock is released with a warning.
 # CONTROL=1 has no such branch. The URL is as unreachable.
-source "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 start_lock_project
 workspace=$WORK/second
 (cd "$WORK/bob" && commit_file notes.txt old && git push -q origin main:old) || fail_setup "no branch"

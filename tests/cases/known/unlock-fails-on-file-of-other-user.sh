@@ -4,8 +4,9 @@
 # Trigger: another member of the group owns the writable file, so chmod(2) fails with EPERM.
 # Expected: exit code 0, and a read-only file. Failure: exit code 9, and the file stays writable.
 # CONTROL=1 leaves the file's owner. Needs root and setpriv.
-source "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 git config --global core.sharedRepository group
 commit_file .gitattributes '*.psd lockable'
 start_lock_project

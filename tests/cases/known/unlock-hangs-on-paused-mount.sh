@@ -5,8 +5,9 @@
 # Expected: the unlock in a third workspace ends within 40 s, or names the workspace that it waits for.
 # Failure: it waits with no message until the mount's process continues.
 # CONTROL=1 does not stop the process.
-source "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 start_lock_project
 url=$(git config remote.origin.url)
 weir -q clone --virtual "$url" "$WORK/mount" && weir -q clone "$url" "$WORK/second" || fail_setup "no workspaces"

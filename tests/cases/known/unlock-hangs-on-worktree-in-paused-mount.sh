@@ -5,10 +5,9 @@
 #   A workspace outside the mount took the lock, and has no edit.
 # Expected: the unlock in a third workspace ends within 20 s, or names the mount. Failure: it waits with no message.
 # CONTROL=1 does not stop the process.
-# shellcheck source-path=SCRIPTDIR
-source "$(dirname "$0")/lib.sh"
-source "$CASES/mount.bash"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 start_lock_project
 url=$(git config remote.origin.url)
 weir -q clone --virtual "$url" "$WORK/mount" && weir -q clone "$url" "$WORK/second" || fail_setup "no workspaces"

@@ -7,9 +7,9 @@
 # Expected: exit code 3, and the lock of release stays.
 # Failure: the lock is released with no warning, bob takes it, and the edit on hotfix is still unpushed.
 # CONTROL=1 omits bob's branch.
-# shellcheck source-path=SCRIPTDIR
-source "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 start_lock_project
 git push -q origin main:release && weir admin rule set game lock-scope release >/dev/null || fail_setup "no scope"
 is_control || { git -C "$WORK/bob" push -q origin main:hotfix && weir -q fetch; } || fail_setup "no branch of bob"

@@ -3,8 +3,9 @@
 # Expected: the unlock is refused, since the file has an unsubmitted edit.
 # Failure: the lock is released.
 # Control: she unlocks it in the first workspace.
-. "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 start_lock_project
 weir -q clone "$(git config remote.origin.url)" $WORK/laptop || fail_setup "no second workspace"
 weir -q lock hero.psd || fail_setup "no lock"

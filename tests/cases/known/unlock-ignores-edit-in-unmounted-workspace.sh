@@ -4,9 +4,9 @@
 # Expected: the unlock from another workspace is refused.
 # Failure: it warns that it cannot check the workspace, and releases the lock. The next mount shows the edit.
 # CONTROL=1 leaves it mounted.
-# shellcheck source-path=SCRIPTDIR
-source "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 start_lock_project
 workspace=$WORK/virtual
 weir -q clone --virtual "$(git config remote.origin.url)" "$workspace" && weir -q -C "$workspace" lock hero.psd || fail_setup "no lock"

@@ -4,9 +4,9 @@
 #   registers it. The same holds for a copy of a workspace, and for a clone that was not adopted.
 # Expected: the unlock from another workspace is refused. Failure: it releases the lock beside the edit, with no warning.
 # CONTROL=1 runs `weir sync` before the lock, which registers the workspace.
-# shellcheck source-path=SCRIPTDIR
-source "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 start_lock_project
 workspace=$WORK/adopted
 git clone -q "$(git config remote.origin.url)" "$workspace" && weir -q -C "$workspace" adopt || fail_setup "no adopted clone"

@@ -5,8 +5,9 @@
 # Expected: exit code 3, and the lock stays.
 # Failure: the lock is released with no warning. The lock has the id of the Git directory, and the registry that of the file .git.
 # CONTROL=1 locks in a plain clone.
-source "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 start_lock_project
 url=$(git config remote.origin.url)
 workspace=$WORK/second

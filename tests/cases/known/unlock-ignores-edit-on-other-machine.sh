@@ -4,8 +4,9 @@
 # Expected: the unlock is refused, since the file has an unsubmitted edit.
 # Failure: the lock is released.
 # Control: both workspaces share a state directory, as on one machine.
-. "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 start_lock_project
 weir -q lock hero.psd || fail_setup "no lock"
 echo edit >hero.psd

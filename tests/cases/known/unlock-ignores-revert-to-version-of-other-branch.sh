@@ -4,9 +4,9 @@
 # Trigger: main has an unpushed revert of hero.psd to v1. ada unlocks on a pushed branch that has diverged from main at v1.
 # Expected: exit code 3, and the lock stays.
 # CONTROL=1 unlocks on main.
-# shellcheck source-path=SCRIPTDIR
-source "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 start_lock_project
 git switch -qc topic && commit_file notes.txt topic && git push -qu origin topic >/dev/null || fail_setup "no topic"
 git switch -q main && commit_file hero.psd v2 && git push -q origin main || fail_setup "no edit on main"

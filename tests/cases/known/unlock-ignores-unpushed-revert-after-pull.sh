@@ -5,8 +5,9 @@
 # Expected: exit code 3, and the lock stays.
 # Failure: the lock is released with no warning. bob locks and submits the file, and ada's commit conflicts.
 # CONTROL=1 pulls with --rebase.
-source "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 start_lock_project
 [ "${EDIT:-revert}" = rename ] && path=villain.psd || path=hero.psd
 commit_file notes.txt unpushed || fail_setup "no local commit"

@@ -3,8 +3,9 @@
 # Trigger: the workspace that took the lock has no edit; or it has one, and --force is given, or it is broken or deleted.
 # Expected: each unlock succeeds.
 # Control: only the first of these.
-. "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 start_lock_project
 states=(unedited forced broken deleted)
 ! is_control || states=(unedited)

@@ -3,9 +3,9 @@
 # Trigger: that branch was pushed without --set-upstream.
 # Expected: the submit to release succeeds, and the lock of main stays.
 # CONTROL=1 sets the upstream.
-# shellcheck source-path=SCRIPTDIR
-source "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 start_lock_project
 git push -q origin main:release && weir admin rule set game lock-scope release >/dev/null || fail_setup "no scope"
 weir -q lock hero.psd >/dev/null || fail_setup "no lock on main"

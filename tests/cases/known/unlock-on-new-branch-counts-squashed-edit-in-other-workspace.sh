@@ -5,9 +5,9 @@
 # Expected: the unlock succeeds, since the file's version on topic is the one on the server's main.
 # Failure: it exits with 3 and advises a fetch, although both workspaces are current.
 # CONTROL=1 unlocks on main.
-# shellcheck source-path=SCRIPTDIR
-source "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 start_lock_project
 weir -q clone "$(git config remote.origin.url)" "$WORK/laptop" || fail_setup "no second workspace"
 weir -q lock hero.psd && git switch -qc topic && commit_file hero.psd v2 || fail_setup "no edit"

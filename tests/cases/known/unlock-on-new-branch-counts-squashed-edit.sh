@@ -4,8 +4,9 @@
 # Expected: the unlock succeeds, as it does from another workspace since 610c6942.
 # Failure: exit code 3, "unsubmitted edits: hero.psd (refs/heads/topic)", also after the fetch that the message advises.
 # CONTROL=1 stays on main.
-source "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 start_lock_project
 weir -q lock hero.psd >/dev/null && git switch -qc topic && commit_file hero.psd v2 || fail_setup "no edit"
 git switch -q main && git merge -q --squash topic >/dev/null && git commit -qm squash && git push -q origin main || fail_setup "no squash"

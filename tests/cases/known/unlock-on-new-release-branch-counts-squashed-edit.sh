@@ -5,8 +5,9 @@
 #   locks hero.psd, edits nothing, and unlocks.
 # Expected: the lock is released, since release/2 and origin/main both have art's version. Actual: exit code 3 for refs/heads/art.
 # CONTROL=1 pushes release/2 first.
-source "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 start_lock_project
 weir admin rule set game lock-scope 'release/*' >/dev/null 2>&1 || fail_setup "no scope"
 git switch -qc art && commit_file hero.psd v2 && git switch -q main && git merge -q --squash art >/dev/null && git commit -qm squash && git push -q origin main || fail_setup "no squash"

@@ -5,8 +5,9 @@
 # Expected: exit code 3. Failure: the lock is released, since the default branch stands in although it is another scope.
 #   bob then creates release/2 with his own edit, and ada's backport conflicts.
 # CONTROL=1 pushes release/2 before the lock.
-source "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 start_lock_project
 weir admin rule set game lock-scope 'release/*' >/dev/null 2>&1 || fail_setup "no scope"
 commit_file hero.psd v2 && git push -q origin main && git switch -qc release/2 main~ || fail_setup "no branch"

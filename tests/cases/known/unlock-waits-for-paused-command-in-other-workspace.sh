@@ -4,9 +4,9 @@
 # Expected: the unlock ends within 20 s, or its message names the workspace that it waits for.
 # Failure: it waits without a timeout, "for another weir command in this workspace", where none runs.
 # CONTROL=1 resumes the sync first.
-# shellcheck source-path=SCRIPTDIR
-source "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 start_lock_project
 workspace=$WORK/laptop
 weir -q clone "$(git config remote.origin.url)" "$workspace" && weir -q -C "$workspace" lock hero.psd || fail_setup "no lock"

@@ -4,9 +4,9 @@
 #   the mount process as it ends. Here it is a second unmount, while strace has stopped the first.
 # Expected: exit code 0. Failure: exit code 3, "is a copy without a Git directory".
 # CONTROL=1 omits the second unmount.
-# shellcheck source-path=SCRIPTDIR
-source "$(dirname "$0")/lib.sh"
-start_cluster 1
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
 commit_file readme text
 workspace=$WORK/workspace
 git push -q "$REMOTE" main && weir -q clone --virtual "$REMOTE" "$workspace" || fail_setup "no mount"

@@ -4,10 +4,11 @@
 # Expected: production accepts pushes after the upgrade.
 # Failure: each upgraded voter suspends itself, and the cluster refuses pushes and ref reads.
 # Control: recover gets --clone.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
 get_url() { echo "http://127.0.0.1:$((PORT + $1))"; }
 export WEIR_URL=http://127.0.0.1:$((PORT + 1))
-start_process store python3 "$CASES/mock_object_store.py" "$WORK/store" $((PORT + 99))
+start_process store python3 "$HELPERS/mock_object_store.py" "$WORK/store" $((PORT + 99))
 echo secret >"$WORK/secret-key"
 STORE="object_store = {url = 'http://127.0.0.1:$((PORT + 99))/bucket', access_key = 'key', secret_key_file = 'secret-key', min_segment_size = '4MiB'}"
 list_tokens() { find "$WORK/store" -type f | grep writers | sort; }

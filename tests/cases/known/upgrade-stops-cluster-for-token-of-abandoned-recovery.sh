@@ -4,9 +4,10 @@
 #   says, and serves pushes. The voter is upgraded.
 # Expected: the voter keeps serving.
 # Failure: it reads the tokens under its inherited key prefix, finds that of the abandoned history with 2 recoveries, and stops for good.
-source "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
 store_setting="object_store = {url = 'http://127.0.0.1:$((PORT + 99))/bucket', access_key = 'key', secret_key_file = 'secret-key', min_segment_size = '4MiB'}"
-start_store() { start_process store python3 "$CASES/mock_object_store.py" $WORK/store $((PORT + 99)); }
+start_store() { start_process store python3 "$HELPERS/mock_object_store.py" $WORK/store $((PORT + 99)); }
 list_tokens() { find $WORK/store -type f | grep writers | sort; }
 has_new_token() { list_tokens | comm -13 $WORK/old-tokens - | grep -q .; }
 run_recovery() {
@@ -19,7 +20,7 @@ run_recovery() {
 abandon_two_recoveries() {
   start_store
   echo secret >$WORK/secret-key
-  start_cluster 1 "$store_setting"
+  start_cluster 1 0 "$store_setting"
   weir admin object-store enable --redundant >/dev/null || fail_setup "no object store"
   commit_file a first
   push_commit $WEIR_URL main || fail_setup "no push"

@@ -5,17 +5,15 @@
 # Failure: the mount gets the daemon's group. The clone exits with 7, the mount stays, and `weir unmount` exits with 7 too.
 # CONTROL=1 keeps the group. Needs root and setpriv.
 # shellcheck disable=SC2016 # The inner shell expands it.
-[ "$(readlink /proc/self/ns/mnt)" = "${CASE_NAMESPACE:-}" ] ||
-  exec unshare --mount bash -c 'CASE_NAMESPACE=$(readlink /proc/self/ns/mnt) exec "$0"' "$0"
-source "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
 run_as_user() { # GROUP_ID COMMAND...: as the user nobody.
   local group_id=$1
   shift
   HOME=$WORK/user XDG_CACHE_HOME=$WORK/user/cache XDG_STATE_HOME=$WORK/user/state XDG_RUNTIME_DIR=$WORK/user/run \
     setpriv --reuid 65534 --regid "$group_id" --clear-groups "$@"
 }
-trap '{ cd /; run_as_user 65534 timeout 20 weir daemon stop; umount /dev/fuse; clean_up; } >/dev/null 2>&1' EXIT
-start_cluster 1
+start_cluster 1 0
 commit_file file 1
 git push -q "$REMOTE" main || fail_setup "no push"
 cd "$WORK" && chmod 755 . && mkdir -m 700 device user user/run && chown -R 65534 user || fail_setup "no directories"

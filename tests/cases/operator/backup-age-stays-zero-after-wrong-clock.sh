@@ -4,17 +4,18 @@
 # Expected: the age is that of the second backup. Failure: the record only ever increases, so for a year the metric is negative and the
 #   status says "0.0 hours ago". The alert WeirBackupIsOld cannot fire when backups stop.
 # CONTROL=1: the clock is right. Needs libfaketime.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0 weir.retryTimeout=10s maintenance.autoDetach=false
 library=$(ls /usr/lib/*/faketime/libfaketimeMT.so.1 | head -1)
 [ -n "$library" ] || fail_setup "no libfaketime"
-start_cluster "a b c" ""
+start_named_nodes "a b c" ""
 create_repository game
 restart_node() {
-  terminate_process $1
+  stop_node $1
   start_node $1
   wait_until 40 is_ready $1 || fail_setup "no restart"
 }
-[ $CONTROL = 1 ] || SERVER="env LD_PRELOAD=$library FAKETIME=+365d FAKETIME_DONT_FAKE_MONOTONIC=1 weir-server" restart_node a
+[ $CONTROL = 1 ] || SERVER_PROGRAM="env LD_PRELOAD=$library FAKETIME=+365d FAKETIME_DONT_FAKE_MONOTONIC=1 weir-server" restart_node a
 weir admin backup create $WORK/backup >/dev/null || fail_setup "first backup failed"
 restart_node a
 weir admin backup create $WORK/backup >/dev/null || fail_setup "second backup failed"

@@ -4,7 +4,8 @@
 # Trigger: ca.pem was saved with a byte order mark, as a Windows editor does. OpenSSL, and so Weir, accepts that; etcd finds no certificate.
 # Expected: the voter works, or its log names the file. Failure: it is never ready, and its log has no warning.
 # CONTROL=1: the file has only CRLF line ends.
-source "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0 weir.retryTimeout=10s maintenance.autoDetach=false
 cd "$WORK" || fail_setup "no directory"
 weir-server init --dir cluster --voter "a=127.0.0.1:$((PORT + 1))" --data-directory "$WORK/data" >/dev/null || fail_setup "init failed"
 sed -i "1i runtime_directory = '$WORK/a.run'" cluster/a/node.toml

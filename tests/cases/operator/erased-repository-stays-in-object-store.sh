@@ -5,7 +5,8 @@
 # Expected: the status says "off", with the objects being deleted. Actual: "turning off; still needed for 8.6 MiB" until the
 #   leader's daily listing, which only then starts the day until the deletion.
 # CONTROL=1: the repository is deleted, but not erased.
-source "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0 weir.retryTimeout=10s maintenance.autoDetach=false
 # The runner installs MinIO for a script that names start_minio.
 command -v minio >/dev/null || fail_setup "minio is not on PATH"
 store_url=http://127.0.0.1:$((PORT + 99))
@@ -14,7 +15,7 @@ start_process minio env MINIO_ROOT_USER=key MINIO_ROOT_PASSWORD=secretsecret MIN
   minio server --quiet --address "${store_url#http://}" "$WORK/store"
 wait_until 30 curl -sf "$store_url/minio/health/cluster" || fail_setup "MinIO did not start"
 echo secretsecret >"$WORK/secret-key"
-start_cluster "a" "" "object_store = {url = '$store_url/bucket', access_key = 'key', secret_key_file = 'secret-key', min_segment_size = '4MiB'}"
+start_named_nodes "a" "" "object_store = {url = '$store_url/bucket', access_key = 'key', secret_key_file = 'secret-key', min_segment_size = '4MiB'}"
 create_repository game
 weir admin object-store enable --redundant >/dev/null || fail_setup "enable failed"
 sleep 3  # The first listing runs within a second.

@@ -3,7 +3,8 @@
 # Trigger: `group create leads ada --write game tools --maintain game --admin tools`.
 # Expected: game:maintain and tools:admin, or a refusal. Failure: exit code 0, and the group has game:write and tools:write.
 # CONTROL=1: each repository is named once.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0 weir.retryTimeout=10s maintenance.autoDetach=false
 cd "$WORK" || exit 2
 declare_nodes a
 export WEIR_URL=${URL[a]}

@@ -6,9 +6,10 @@
 # CONTROL=1: the same commits in a linear history.
 # IMPORT_SCRIPT names the import script; the default is weir-import-repository, or scripts/import-repository below the current directory.
 IMPORT_SCRIPT=${IMPORT_SCRIPT:-$(command -v weir-import-repository || echo "$PWD/scripts/import-repository")}
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0 weir.retryTimeout=10s maintenance.autoDetach=false
 [ -f "$IMPORT_SCRIPT" ] || fail_setup "set IMPORT_SCRIPT"
-start_cluster a "" "push.max_objects = 1500"
+start_named_nodes a "" "push.max_objects = 1500"
 create_repository game
 python3 - $CONTROL <<'END' | git fast-import --quiet || fail_setup "fast-import failed"
 import sys

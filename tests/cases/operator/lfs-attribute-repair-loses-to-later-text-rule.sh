@@ -5,7 +5,8 @@
 # Expected: a clone after the repair has the same bytes. Failure: each former LFS file without a NUL byte gets CRs.
 # CONTROL=1: that line precedes the LFS patterns.
 repair_commands=$(sed -n '/^weir clone .* && cd game$/,/^```/p' "${MIGRATION_GUIDE:-docs/operators/migration.md}" | sed '1d;$d')
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0 weir.retryTimeout=10s maintenance.autoDetach=false
 cd "$WORK" || exit 2
 declare_nodes a
 export WEIR_URL=${URL[a]}

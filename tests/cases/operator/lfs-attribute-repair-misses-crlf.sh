@@ -8,11 +8,12 @@
 # current directory. MIGRATION_GUIDE names the guide, whose commands for the repair are run; the default is below the current directory.
 IMPORT_SCRIPT=${IMPORT_SCRIPT:-$(command -v weir-import-repository || echo "$PWD/scripts/import-repository")}
 MIGRATION_GUIDE=${MIGRATION_GUIDE:-$PWD/docs/operators/migration.md}
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0 weir.retryTimeout=10s maintenance.autoDetach=false
 [ -f "$IMPORT_SCRIPT" ] && [ -f "$MIGRATION_GUIDE" ] && git lfs install >/dev/null || fail_setup "set IMPORT_SCRIPT and MIGRATION_GUIDE, and install git-lfs"
 repair_commands=$(sed -n '/^weir clone .* && cd game$/,/^```/p' "$MIGRATION_GUIDE" | sed '1d;$d')
 [ -n "$repair_commands" ] || fail_setup "the guide has no commands after its clone"
-start_cluster a ""
+start_named_nodes a ""
 create_repository game
 printf '%s\n' '* text=auto eol=crlf' '*.psd filter=lfs diff=lfs merge=lfs -text' >.gitattributes
 [ $CONTROL = 0 ] || echo '.gitattributes eol=lf' >>.gitattributes

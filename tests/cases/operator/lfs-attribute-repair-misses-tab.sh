@@ -6,11 +6,12 @@
 # CONTROL=1: a space in place of the tab.
 # Needs git-lfs. MIGRATION_GUIDE names the guide, whose commands for the repair are run; the default is below the current directory.
 MIGRATION_GUIDE=${MIGRATION_GUIDE:-$PWD/docs/operators/migration.md}
-source "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0 weir.retryTimeout=10s maintenance.autoDetach=false
 git lfs install >/dev/null || fail_setup "install git-lfs"
 repair_commands=$(sed -n '/^weir clone .* && cd game$/,/^```/p' "$MIGRATION_GUIDE" | sed '1d;$d')
 [ -n "$repair_commands" ] || fail_setup "set MIGRATION_GUIDE"
-start_cluster a ""
+start_named_nodes a ""
 create_repository game
 separator=$'\t'
 ((CONTROL)) && separator=' '

@@ -4,8 +4,9 @@
 # Expected: the push of the manual repairs it, and no ref has to move.
 # Failure: the push brings no object, and clones keep failing.
 # CONTROL=1: no ref has that commit as its value.
-. "$(dirname "$0")/lib.sh"
-start_cluster a ""
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0 weir.retryTimeout=10s maintenance.autoDetach=false
+start_named_nodes a ""
 create_repository game
 for index in 1 2 3 4; do commit_random_file file$index 40; done
 git push -q $REMOTE main || fail_setup "push failed"

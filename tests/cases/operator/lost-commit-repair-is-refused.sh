@@ -5,8 +5,9 @@
 # Expected: the push repairs it. Failure: each push fails with "none of 0 peers supplied ...". The checks of paths and locks need
 #   the history index, whose update reads the stored copy before the push has replaced it.
 # CONTROL=1: no lock. The plain push still fails in the check of paths, but the one with `-o import` repairs the commit.
-. "$(dirname "$0")/lib.sh"
-start_cluster a ""
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0 weir.retryTimeout=10s maintenance.autoDetach=false
+start_named_nodes a ""
 create_repository game
 for index in 1 2 3 4; do commit_random_file file$index 40; done
 git push -q $REMOTE main || fail_setup "push failed"

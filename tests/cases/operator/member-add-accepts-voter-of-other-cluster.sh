@@ -5,9 +5,10 @@
 # Failure: the node goes on as its own cluster, and `member add` lists it as joining and never returns. Edges forward pushes to
 #   it, since it has a quorum. They are acknowledged, and the cluster does not have them.
 # CONTROL=1: the data directory is emptied first.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0 weir.retryTimeout=10s maintenance.autoDetach=false
 edges="edge1 edge2 edge3 edge4 edge5 edge6" # An edge prefers one voter, by a hash of its name and the voter's URL.
-start_cluster "a b c" "$edges"
+start_named_nodes "a b c" "$edges"
 create_repository game
 commit_random_file first 1000
 git push -q $REMOTE main || fail_setup "push failed"
@@ -17,7 +18,7 @@ write_config d d
 start_node d
 wait_until 30 is_ready d || fail_setup "no spare cluster"
 weir admin --url ${URL[d]} backup restore $WORK/backup >/dev/null || fail_setup "restore failed"
-terminate_process d
+stop_node d
 [ $CONTROL = 0 ] || rm -rf $WORK/d
 write_config d "a b c"
 start_node d

@@ -5,21 +5,22 @@
 # Failure: `member add` puts the clone's URL into the membership. Every production voter then takes the clone for its successor,
 #   writes etcd/superseded, and refuses pushes and ref reads, also after the clone has stopped. `member remove` is refused too.
 # CONTROL=1: the data directory is emptied first.
-. "$(dirname "$0")/lib.sh"
-start_cluster "a b c" ""
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0 weir.retryTimeout=10s maintenance.autoDetach=false
+start_named_nodes "a b c" ""
 create_repository game
 commit_random_file first 1000
 git push -q $REMOTE main || fail_setup "push failed"
 declare_nodes d
 write_config d d
-terminate_process a b c
+stop_node a b c
 cp -a $WORK/c $WORK/d # The clone has no route to the original during `recover`.
 weir-server recover --config $WORK/d.toml --accept-data-loss >/dev/null || fail_setup "recover failed"
 start_node a b c d
 wait_until 60 is_ready a b c d || fail_setup "the clone and the original do not both run"
 sleep 5
 is_ready a b c >/dev/null || fail_setup "the original stopped before member add"
-terminate_process d
+stop_node d
 [ $CONTROL = 0 ] || rm -rf $WORK/d
 write_config d "a b c"
 start_node d

@@ -3,10 +3,11 @@
 #   `init` writes it. 4s and 14d stand for the default and a longer period. No fault is needed.
 # Expected: the period stays, or the command refuses or warns. Failure: it succeeds silently, and superseded values expire at once.
 # CONTROL=1: another voter is replaced.
-. "$(dirname "$0")/lib.sh"
-start_cluster "a b c" "" "retention = '4s'"
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0 weir.retryTimeout=10s maintenance.autoDetach=false
+start_named_nodes "a b c" "" "retention = '4s'"
 create_repository game
-terminate_process c
+stop_node c
 write_config c "a b c" "retention = '14d'"
 start_node c
 has_long_retention() { weir admin status | grep -q 'Retention: 14d'; }

@@ -5,9 +5,10 @@
 # CONTROL=1: the stale branch has another name.
 # IMPORT_SCRIPT names the import script; the default is weir-import-repository, or scripts/import-repository below the current directory.
 IMPORT_SCRIPT=${IMPORT_SCRIPT:-$(command -v weir-import-repository || echo "$PWD/scripts/import-repository")}
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0 weir.retryTimeout=10s maintenance.autoDetach=false
 [ -f "$IMPORT_SCRIPT" ] || fail_setup "set IMPORT_SCRIPT"
-start_cluster a ""
+start_named_nodes a ""
 git checkout -qb master
 commit_random_file first 10
 if [ $CONTROL = 0 ]; then git branch main; else git branch stale; fi

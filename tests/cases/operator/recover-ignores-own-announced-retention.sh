@@ -6,7 +6,8 @@
 # Expected: `recover` refuses without --shorten-retention, as it does if the voter gets a new name.
 # Failure: it says nothing. The deleted branch's commit expires, and the deleted repository is erased.
 # CONTROL=1: the new configuration has a new name.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0 weir.retryTimeout=10s maintenance.autoDetach=false
 cd "$WORK" || exit 2
 declare_nodes a b
 export WEIR_URL=${URL[a]}
@@ -22,7 +23,7 @@ commit_source_file second 100
 { git -C source push -q "$WEIR_URL/game.git" HEAD:refs/heads/topic && git -C source push -q "$WEIR_URL/game.git" :topic &&
   weir admin repo delete tools --yes; } >/dev/null || fail_setup "the deletions failed"
 sleep 3 # The voter announces its setting within a second.
-terminate_process a
+stop_node a
 rm -r a.toml a.run
 rm -f a.toml.membership
 name=a

@@ -6,12 +6,12 @@
 #   The runbook selects the deposed leader, and the push is lost although an intact voter has it.
 # CONTROL=1: no write reaches the leader during the partition.
 # Needs root, nft and setpriv. It creates its own network namespace.
-[ -n "${HAS_OWN_NETWORK:-}" ] || HAS_OWN_NETWORK=1 exec unshare --net bash -c 'ip link set lo up; exec bash "$0"' "$0"
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0 weir.retryTimeout=10s maintenance.autoDetach=false
 declare_nodes a b c
 for name in a b c; do                                       # The group id identifies a voter's sockets to the firewall.
   write_config $name "a b c" "etcd.election_timeout = '2s'" # Leaves this script time to send the write.
-  SERVER="setpriv --regid $((42000 + INDEX[$name])) --clear-groups weir-server" start_node $name
+  SERVER_PROGRAM="setpriv --regid $((42000 + INDEX[$name])) --clear-groups weir-server" start_node $name
 done
 export WEIR_URL=${URL[a]}
 wait_until 60 is_ready a b c || fail_setup "no cluster"
@@ -24,7 +24,7 @@ leader=$(weir admin status | awk '/\(leader\)/ {print $1}')
 read -r survivor lost_voter <<<"$(echo a b c | tr -d $leader)"
 get_ports() {
   local name
-  for name in "$@"; do printf '%s,' $((PORT + INDEX[$name])) $((PORT + 30 + INDEX[$name])); done
+  for name in "$@"; do printf '%s,' $((PORT + INDEX[$name])) $((PORT + 20 + INDEX[$name])); done
 }
 leader_group=$((42000 + ${INDEX[$leader]})) other_groups="$((42000 + INDEX[$survivor])), $((42000 + INDEX[$lost_voter]))"
 start_process probe bash -c "for _ in {1..100}; do curl -sm 1 ${URL[$leader]}/readyz; sleep .1; done" # As a load balancer does.
@@ -33,7 +33,7 @@ nft -f - <<END || fail_setup "nft failed"
 table inet partition { chain output { type filter hook output priority 0;
   meta skgid $leader_group tcp dport { $(get_ports $survivor $lost_voter) } drop
   meta skgid { $other_groups } tcp dport { $(get_ports $leader) } drop
-  tcp sport $((PORT + 30 + ${INDEX[$leader]})) drop
+  tcp sport $((PORT + 20 + ${INDEX[$leader]})) drop
 }; }
 END
 [ $CONTROL = 1 ] || timeout 6 weir admin --url ${URL[$leader]} repo create tools >/dev/null 2>&1

@@ -5,7 +5,8 @@
 # Failure: `recover` says nothing of it, and a's setting applies at once. Before b is back, the audit log is dropped, its objects
 #   expire, and deleted repositories are erased. The status then shows the long period again.
 # CONTROL=1: all voters have the long period.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0 weir.retryTimeout=10s maintenance.autoDetach=false
 declare_nodes a b c
 [ $CONTROL = 0 ] && short_retention=4s || short_retention=14d
 write_config a "a b c" "retention = '$short_retention'"

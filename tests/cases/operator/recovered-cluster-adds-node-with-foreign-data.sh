@@ -4,7 +4,8 @@
 #   "A lost quorum" and in the first advice of the refusal.
 # Expected: a refusal. Failure: it is added, and the other cluster's state and segment files are deleted.
 # CONTROL=1: the cluster has not been recovered.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0 weir.retryTimeout=10s maintenance.autoDetach=false
 cd "$WORK" || exit 2
 declare_nodes a d
 export WEIR_URL=${URL[a]}
@@ -17,7 +18,7 @@ for name in a d; do
   { weir admin --url "${URL[$name]}" repo create game && git -C source push -q "${URL[$name]}/game.git" main; } >/dev/null ||
     fail_setup "push failed"
   sleep 3 # The voter saves its state.
-  terminate_process $name
+  stop_node $name
 done
 foreign_files=(d/repositories/*/segments/*.segment)
 ((CONTROL)) || weir-server recover --config a.toml --accept-data-loss >/dev/null || fail_setup "recover failed"

@@ -4,8 +4,9 @@
 #   restore's connections should do the same.
 # Expected: the replaced segment is removed. Failure: the first voter holds it for 7 days, and the others for one.
 # CONTROL=1: the restore is repeated through the same voter.
-source "$(dirname "$0")/lib.sh"
-start_cluster "a b c" "" "retention = '1s'"
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0 weir.retryTimeout=10s maintenance.autoDetach=false
+start_named_nodes "a b c" "" "retention = '1s'"
 create_repository old
 commit_random_file first 100
 git checkout -q -b leak

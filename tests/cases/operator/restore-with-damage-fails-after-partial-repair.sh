@@ -4,13 +4,14 @@
 #   damaged in the old segment, and intact in the repair's.
 # Expected: `restore --allow-damage` restores everything but the other blob. Failure: it fails, so nothing can be restored.
 # CONTROL=1: no blob is repaired before the backup.
-source "$(dirname "$0")/lib.sh"
-start_cluster "a" ""
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0 weir.retryTimeout=10s maintenance.autoDetach=false
+start_named_nodes "a" ""
 create_repository game
 commit_random_file first 1000000
 commit_random_file second 1000000
 git push -q "$REMOTE" main || fail_setup "the push failed"
-terminate_process a
+stop_node a
 segment=$(find "$WORK/a" -name '*.segment' -size +1M)
 flip_bit "$segment" 500000
 flip_bit "$segment" 1500000

@@ -5,8 +5,9 @@
 # Expected: the status still shows MISSING. Failure: every voter is ready with nothing MISSING, and the rename is accepted, until a read
 #   or the scrubber finds the damage again. A low storage.scrub_rate stands for a repository whose pass takes the default 7 days.
 # CONTROL=1: no restart.
-. "$(dirname "$0")/lib.sh"
-start_cluster "a b c" "" "storage.scrub_rate = '16KiB'"
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0 weir.retryTimeout=10s maintenance.autoDetach=false
+start_named_nodes "a b c" "" "storage.scrub_rate = '16KiB'"
 create_repository game
 commit_random_file asset 12000000
 git push -q $REMOTE main && wait_until 30 is_healthy || fail_setup "push failed"

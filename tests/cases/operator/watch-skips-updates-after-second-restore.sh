@@ -4,7 +4,8 @@
 # Expected: `weir watch --from POSITION` exits with 5, or prints every update of the second cluster.
 # Failure: it accepts the position and skips updates. Each restore continues at the snapshot's last id plus a constant.
 # CONTROL=1: the second cluster restores a snapshot that was taken from the first restored cluster.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0 weir.retryTimeout=10s maintenance.autoDetach=false
 push_commits() {
   local index
   for index in $(seq $2); do
@@ -20,7 +21,7 @@ rebuild_cluster() {
   weir admin backup restore $WORK/backup >/dev/null || fail_setup "restore failed"
   git fetch -q $REMOTE main && git reset -q --hard FETCH_HEAD
 }
-start_cluster a ""
+start_named_nodes a ""
 create_repository game
 push_commits original 2
 weir admin backup create $WORK/backup >/dev/null || fail_setup "backup failed"

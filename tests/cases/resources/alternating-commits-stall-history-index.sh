@@ -5,7 +5,9 @@
 # Failure: the push is acknowledged in a second. The history indexer then holds its lock while it compares 10^10 tree entries,
 #   since its budget does not count the entries that it compares. No later commit of the repository can be fetched
 #   meanwhile, and after a restart the node is not ready. Every node does the same work.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0 weir.retryTimeout=5s
+limit_node_memory 2048
 restrict_cores
 start_cluster 1 0
 commit_random_file a 100
@@ -27,7 +29,7 @@ commit_random_file b 100
 timeout 60 git push -q $REMOTE main || report_wrong "a later push does not finish in 60 s"
 timeout 60 git clone -q --single-branch -b main $REMOTE $WORK/clone && exit 0
 cpu_seconds=$(get_cpu_seconds voter1)
-stop_process voter1
+kill_process voter1
 start_node voter1
 wait_until 60 is_ready voter1 && readiness=ready || readiness="not ready"
 report_wrong "a clone of main, which has 2 commits, does not finish in 60 s ($cpu_seconds s of CPU time); 60 s after a restart the node is $readiness"

@@ -4,13 +4,15 @@
 # Expected: the voter fetches the segment, and serves the repository. Until then it is not ready.
 # Failure: it writes the fetched tail into the damaged file in place. A write of part of a block must read that block first, so it fails
 #   each time. The voter answers 503 to every fetch of the repository and refuses its pushes for ever, while /readyz says 200.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0 weir.retryTimeout=5s
+limit_node_memory 2048
 mount_voter_disk
 start_cluster 3 0 "storage.reserved_space = '20MiB'" "storage.scrub_interval = '10s'"
 commit_random_file a 3000000
 git push -q $REMOTE main || fail_setup "the push failed"
 sleep 2
-shut_down_node voter1
+stop_node voter1
 segment_file=$(find $WORK/voter1 -name '*.segment' -size +2M)
 size=$(stat -c %s $segment_file)
 # The control damages the same block, but leaves it readable.

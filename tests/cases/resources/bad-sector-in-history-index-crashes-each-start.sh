@@ -3,7 +3,9 @@
 # Trigger: one block of a stopped voter's history-index file gives EIO. Needs root and a loop device.
 # Expected: the voter logs that the index will be rebuilt, and becomes ready.
 # Failure: it reads the file through mmap, and dies of SIGBUS at every start, with no line in its log that names the file.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0 weir.retryTimeout=5s
+limit_node_memory 2048
 mount_voter_disk
 start_cluster 3 0 "storage.reserved_space = '20MiB'"
 python3 - $REMOTE <<'END' || fail_setup "the push failed"
@@ -16,7 +18,7 @@ sys.exit(not send_push(sys.argv[1], [(ZERO_ID, parent_ids[0], "refs/heads/main")
 END
 index_file=$WORK/voter1/data/repositories/1/history-index
 wait_until 30 test -s $index_file || fail_setup "no history index"
-shut_down_node voter1
+stop_node voter1
 # The control damages the same block, but leaves it readable.
 if ((CONTROL)); then flip_bit $index_file 5000; else make_block_unreadable $index_file 1; fi
 for _ in 1 2 3; do

@@ -5,12 +5,13 @@
 # Expected: 30 s later the voter serves a clone of 40 MB and accepts a push.
 # Failure: the queues that copy segments start up to 32 threads for each voter, with stacks of 8 MiB that count against the limit, and never
 #   end them. With under 100 MB resident, the voter refuses work as "out of memory" until it is restarted, or dies of SIGABRT.
-. "$(dirname "$0")/lib.sh"
-NODE_LIMITS=(--data=$((800 << 20)))
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0 weir.retryTimeout=5s
+limit_node_memory 800
 start_cluster 3 0
 for index in 1 2 3 4 5 6 7 8 9 10; do commit_random_file file$index 4000000; done
 git push -q $REMOTE main || fail_setup "the first push failed"
-((CONTROL)) || python3 $CASES/small_pushes.py $REMOTE $(git rev-parse HEAD) 15 | cut -d' ' -f2- | sort | uniq -c | xargs
+((CONTROL)) || python3 $HELPERS/small_pushes.py $REMOTE $(git rev-parse HEAD) 15 | cut -d' ' -f2- | sort | uniq -c | xargs
 sleep 30
 is_running voter1 || report_wrong "voter1 has died: $(tail -1 $WORK/voter1.log | cut -c1-150)"
 readiness=$(curl -s ${URL[voter1]}/readyz)

@@ -7,7 +7,9 @@
 # Failure: each scrub logs "was not scrubbed" at level info. The object is never DAMAGED and never replaced. The status shows
 #   UNREADABLE for at most 10 s after a scrub, because the recheck reads only the first byte. With new disks the voters do not
 #   copy the segment either, so replacing them one at a time loses the last intact copies.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0 weir.retryTimeout=5s
+limit_node_memory 2048
 start_minio 1GiB
 start_cluster 3 0 "storage.scrub_interval = '5s'"
 push_segment a && wait_until 30 has_stored_segments 1 || fail_setup "no upload"
@@ -25,7 +27,7 @@ sys.exit(any(node["state"] != "ready" or node.get("missing_bytes") for node in j
 }
 for name in "${NODES[@]}"; do
   wait_until 40 is_status_clean || report_wrong "the damaged object was not replaced after $log_count scrubs"
-  stop_process $name
+  kill_process $name
   rm -r ${WORK:?}/$name $WORK/$name.run
   start_node $name
   wait_until 40 is_ready $name || fail_setup "$name did not rejoin"

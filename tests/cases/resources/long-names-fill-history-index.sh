@@ -5,7 +5,9 @@
 # Expected: the push is refused, or the cluster goes on serving.
 # Failure: the push is acknowledged. The history index bounds its paths by count only, and keeps a copy of the name for each: 4 GB on
 #   every node. All voters run out of memory, also after a restart.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0 weir.retryTimeout=5s
+limit_node_memory 2048
 start_cluster 3 0
 weir admin repo create other >/dev/null
 commit_random_file a 100
@@ -24,7 +26,7 @@ tip_id = pack.add_commit(pack.add_tree([("100644", "f", blob_id)]), [commit_id])
 print(len(pack.encode()), "bytes:", send_push(url, [(ZERO_ID, tip_id, "refs/heads/topic")], pack))
 END
 sleep 15
-stop_process "${NODES[@]}"
+kill_process "${NODES[@]}"
 start_node "${NODES[@]}"
 sleep 15
 if ! wait_until 30 is_ready "${NODES[@]}"; then

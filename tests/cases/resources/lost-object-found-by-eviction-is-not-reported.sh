@@ -5,7 +5,9 @@
 # Expected: once every voter has found the object absent, it is uploaded again, or the status reports it.
 # Failure: each voter logs "is not evicted: the object store has no object" every second. The status stays clean, and nothing is uploaded
 #   until the next scrub of that object, which is 7 days later by default. A voter with a new disk does not copy the segment meanwhile.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0 weir.retryTimeout=5s
+limit_node_memory 2048
 start_minio 80MiB
 start_cluster 3 0
 push_segment old && wait_until 30 has_stored_segments 1 || fail_setup "no upload"

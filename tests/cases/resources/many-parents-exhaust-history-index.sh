@@ -4,8 +4,9 @@
 # Expected: the push is refused, or the voter goes on serving.
 # Failure: the push is acknowledged. The indexer keeps every parent in several lists, outside its budget, and fails at each attempt.
 #   The voter is not ready again, also after a restart.
-source "$(dirname "$0")/lib.sh"
-NODE_LIMITS=(--data=$((768 << 20)))
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0 weir.retryTimeout=5s
+limit_node_memory 768
 start_cluster 1 0
 weir admin repo create other >/dev/null
 commit_random_file a 100
@@ -30,7 +31,7 @@ for _ in range(300):
         prefix_digest = hashlib.sha1(b"commit %d\0" % size + prefix)
 print(len(pack.encode()), "bytes:", send_push(sys.argv[1], [(ZERO_ID, tip_id, "refs/heads/main")], pack))
 END
-stop_process voter1
+kill_process voter1
 start_node voter1
 wait_until 25 is_ready voter1 || report_wrong "voter1 is not ready 25 s after a restart; $(grep -c bad_alloc $WORK/voter1.log) times std::bad_alloc"
 git push -q $WEIR_URL/other.git main || report_wrong "a push to another repository fails"

@@ -4,7 +4,9 @@
 # Expected: each push is accepted or refused, and every voter keeps running.
 # Failure: voters die of SIGABRT, often a majority at once: std::bad_alloc leaves the thread of the log follower, or
 #   trips an assertion in rocksdb::WriteBatch::Put during the save of the state.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0 weir.retryTimeout=5s
+limit_node_memory 2048
 start_cluster 3 0
 commit_random_file a 100
 git push -q $REMOTE main || fail_setup "the first push failed"

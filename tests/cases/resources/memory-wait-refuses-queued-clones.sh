@@ -4,7 +4,9 @@
 #   are free. A slot becomes free, and the shortage ends 2 s later.
 # Expected: the clones wait, or are served from the free memory, as in 0.3.0.
 # Failure: each clone in turn gets the slot, is refused as "out of memory" and passes it on. The whole queue fails at once.
-source "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0 weir.retryTimeout=5s
+limit_node_memory 2048
 start_cluster 1 0 "admission.bulk.max_admitted = 1"
 weir admin repo create wide >/dev/null
 commit_random_file small 100
@@ -20,7 +22,7 @@ tree_id = pack.add_tree([("100644", str(index).zfill(200), blob_id) for index in
 root_id = pack.add_commit(pack.add_tree([("100644", "f", blob_id)]))
 assert send_push(sys.argv[1], [(ZERO_ID, pack.add_commit(tree_id, [root_id]), "refs/heads/main")], pack)[0]
 print(tree_id, root_id)' $WEIR_URL/wide.git) || fail_setup "the third push failed"
-shut_down_node voter1
+stop_node voter1
 start_node voter1
 wait_until 30 is_ready voter1 || fail_setup "voter1 did not restart"
 read -r tree_id root_id <<<"$wide_ids"
@@ -34,7 +36,7 @@ sleep 3
 ((CONTROL)) || set_free_memory voter1 48
 start_process wide "${FETCH[@]}" --data-binary @$WORK/wide-request $WEIR_URL/wide.git/git-upload-pack
 sleep 1
-stop_process reader
+kill_process reader
 sleep 1
 prlimit --pid ${PID[voter1]} --data=$((2 << 30)):
 wait

@@ -4,7 +4,9 @@
 #   other file of that directory.
 # Expected: a clone with a `sparse:oid` filter succeeds, as in 0.3.0.
 # Failure: each merge is charged for its 10,000 differences from main, so the index's budget runs out, and the clone is refused.
-source "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0 weir.retryTimeout=5s
+limit_node_memory 2048
 start_cluster 1 0
 ((CONTROL)) && merge_count=300 || merge_count=1800
 python3 - $REMOTE $merge_count <<'END' || fail_setup "the push failed"

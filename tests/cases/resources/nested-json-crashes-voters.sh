@@ -5,7 +5,9 @@
 # Expected: status 400.
 # Failure: the voter that gets it dies of SIGSEGV (stack overflow in the copy that nlohmann::json::value makes). The edge passes each
 #   repetition to the next voter, until no quorum is left.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0 weir.retryTimeout=5s
+limit_node_memory 2048
 start_cluster 3 1
 commit_random_file a 100
 git push -q $REMOTE main || fail_setup "the first push failed"

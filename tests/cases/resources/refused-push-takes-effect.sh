@@ -5,13 +5,15 @@
 #   memory. Pushes of one ref meet it too under an overload, but rarely.
 # Expected: a push that gets status 429 has changed nothing.
 # Failure: it gets 429 "the server is out of memory" with Retry-After, and its branch exists.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0 weir.retryTimeout=5s
+limit_node_memory 2048
 start_cluster 1 0
 commit_random_file a 100
 git push -q $REMOTE main || fail_setup "the first push failed"
 for free_mebibytes in $(seq 20 4 100); do
   is_running voter1 || {
-    stop_process voter1
+    kill_process voter1
     start_node voter1
     wait_until 30 is_ready voter1 || fail_setup "no restart"
   }

@@ -3,8 +3,9 @@
 # Trigger: on a node with default settings and a memory limit of 1 GiB, 64 clients fetch a pack of 4 MB and read 32 KiB a second.
 # Expected: a ref listing and a push succeed within 10 s, as in 0.3.0.
 # Failure: the readers hold every `small` slot, which ref listings and the first request of a push also need.
-source "$(dirname "$0")/lib.sh"
-NODE_LIMITS=(--data=$((1 << 30)))
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0 weir.retryTimeout=5s
+limit_node_memory 1024
 start_cluster 1 0
 commit_random_file base 100
 commit_random_file art 4100000

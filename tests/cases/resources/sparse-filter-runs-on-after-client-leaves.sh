@@ -6,7 +6,9 @@
 # Expected: the work ends when its client has left, or the filter is refused. SIGTERM ends the node after drain_timeout.
 # Failure: each request matches 100,000 paths against 1,400,000 patterns, and keeps its slot. No clone is served meanwhile, although
 #   /readyz says 200, and SIGTERM does not end the node.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0 weir.retryTimeout=5s
+limit_node_memory 2048
 restrict_cores
 start_cluster 1 0 "drain_timeout = '3s'"
 ((CONTROL)) && pattern_count=10 || pattern_count=1400000
@@ -29,5 +31,5 @@ sleep 10
 failures=()
 timeout 40 git clone -q --bare $REMOTE $WORK/plain || failures+=("a plain clone, begun 10 s after the last client has left, does not finish in 40 s;")
 kill -TERM ${PID[voter1]}
-wait_until 30 has_exited voter1 || failures+=("the node still runs 30 s after SIGTERM, with a drain_timeout of 3 s")
+wait_until 30 is_down voter1 || failures+=("the node still runs 30 s after SIGTERM, with a drain_timeout of 3 s")
 ((${#failures[@]} == 0)) || report_wrong "${failures[*]}"

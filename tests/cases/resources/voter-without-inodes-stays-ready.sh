@@ -3,7 +3,9 @@
 # Expected: as on a full disk, the voter forwards pushes, or /readyz fails and the status names the cause.
 # Failure: it refuses pushes, and after the next push elsewhere it answers 503 to every clone by Git, while /readyz says 200 and the status
 #   shows it as ready. A load balancer keeps sending clients to it.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0 weir.retryTimeout=5s
+limit_node_memory 2048
 mount_voter_disk -N 2000
 start_cluster 3 0 "storage.reserved_space = '20MiB'"
 commit_random_file a 100

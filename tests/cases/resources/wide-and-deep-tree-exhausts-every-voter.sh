@@ -6,7 +6,9 @@
 # Expected: the push is refused, or the cluster goes on serving.
 # Failure: the push is acknowledged. The history indexer of every voter then needs about 4 GB, and retries for ever. No voter
 #   is ready again, also after a restart, and pushes to every repository fail.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0 weir.retryTimeout=5s
+limit_node_memory 2048
 start_cluster 3 0
 weir admin repo create other >/dev/null
 commit_random_file a 100
@@ -33,7 +35,7 @@ tip_id = pack.add_commit(small_tree_id, [pack.add_commit(tree_id, [parent_id])])
 print(len(pack.encode()), "bytes:", send_push(url, [(ZERO_ID, tip_id, "refs/heads/topic")], pack))
 END
 sleep 15
-stop_process "${NODES[@]}"
+kill_process "${NODES[@]}"
 start_node "${NODES[@]}"
 sleep 15
 if ! wait_until 45 is_ready "${NODES[@]}"; then

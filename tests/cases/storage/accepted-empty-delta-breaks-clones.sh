@@ -5,7 +5,8 @@
 # Expected: the push is refused, or the server stores the object in a form that Git can read.
 # Failure: the push is acknowledged, the server copies the delta into its packs, and every full clone by Git fails.
 # CONTROL=1 sends the empty file as a whole object.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0 weir.retryTimeout=10s gc.auto=0
 start_cluster 1 0
 commit_random_file readme 100
 git push -q $REMOTE main || fail_setup "first push"

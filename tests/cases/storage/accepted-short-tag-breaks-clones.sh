@@ -6,7 +6,8 @@
 # Failure: it is acknowledged with no warning, so any writer may do it. While the tag exists, a partial clone by Git 2.56 fails,
 #   and one by Git 2.39 fails `git fsck`.
 # CONTROL=1 gives the tag a name and a tagger.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0 weir.retryTimeout=10s gc.auto=0
 start_cluster 1 0
 commit_random_file readme 100
 git push -q $REMOTE main || fail_setup "first push"

@@ -5,7 +5,8 @@
 #   of one chunk is damaged. No push repairs it. The other file's branch is deleted, and expires.
 # Expected: the intact copy of the chunk stays, and main can be cloned.
 # CONTROL=1 reads main before the deletion, which repairs the damaged copy from the other.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0 weir.retryTimeout=10s gc.auto=0
 start_cluster 1 0 "retention = '8s'"
 push_files_and_damage_shared_chunk concurrent
 [ $CONTROL = 0 ] || git clone -q --bare --single-branch $REMOTE $WORK/early || fail_setup "early clone"

@@ -5,7 +5,8 @@
 # Expected: the commit of a deleted branch is deleted within the retention period, its margin and a few intervals.
 # Failure: no cycle ever runs, since each process first waits a whole interval. `weir admin status` reports no problem.
 # CONTROL=1 leaves out the restarts.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0 weir.retryTimeout=10s gc.auto=0
 start_cluster 1 0 "retention = '64s'"
 commit_random_file code 1000
 git push -q $REMOTE main || fail_setup "push of main"

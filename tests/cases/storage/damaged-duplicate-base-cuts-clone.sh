@@ -5,7 +5,8 @@
 # Expected: a clone succeeds: the delta applies to the intact copy.
 # Failure: the pack ends early, because the delta is read only through the base in its own segment.
 # CONTROL=1 flips a bit of the first copy in place of the second.
-source "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0 weir.retryTimeout=10s gc.auto=0
 start_cluster 1 0
 commit_random_file level.bin 20000
 cp level.bin $WORK/old

@@ -5,7 +5,8 @@
 # Expected: the push is accepted, since every read of the blob succeeds from the intact copy.
 # Failure: it is refused with "the cluster has lost blob".
 # CONTROL=1 flips no bit.
-source "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0 weir.retryTimeout=10s gc.auto=0
 start_cluster 1 0 "storage.scrub_interval = '2s'"
 commit_random_file level.bin 20000
 cp level.bin $WORK/old

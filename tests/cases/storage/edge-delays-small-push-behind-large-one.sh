@@ -5,9 +5,10 @@
 # Expected: the fetch ends within 5 s of the acknowledgment. The script allows 8 s.
 # Failure: it waits for the whole earlier download, about 19 s.
 # CONTROL=1 leaves out the large push.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0 weir.retryTimeout=10s gc.auto=0
 VOTER_LISTEN_OFFSET=60
-start_process link python3 $CASES/slow_link.py $WORK/is-slow $((PORT + 1)):$((PORT + 61))
+start_process link python3 $HELPERS/slow_link.py $WORK/is-slow $((PORT + 1)):$((PORT + 61))
 start_cluster 1 1
 VOTER=http://127.0.0.1:$((PORT + 61))/game.git
 commit_random_file readme 100

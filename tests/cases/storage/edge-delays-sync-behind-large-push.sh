@@ -4,9 +4,10 @@
 # Expected: `weir sync` and a fetch with protocol version 0 get it through a voter. A clone of an older tag is not passed on.
 # Failure: they wait for the whole download, so the edge passes on nothing; or it passes on the old tag too.
 # CONTROL=1 leaves out the large push, and does not expect that anything is passed on.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0 weir.retryTimeout=10s gc.auto=0
 VOTER_LISTEN_OFFSET=60
-start_process link python3 $CASES/slow_link.py $WORK/is-slow $((PORT + 1)):$((PORT + 61))
+start_process link python3 $HELPERS/slow_link.py $WORK/is-slow $((PORT + 1)):$((PORT + 61))
 start_cluster 1 1
 VOTER=http://127.0.0.1:$((PORT + 61))/game.git
 EDGE=${URL[edge1]}/game.git

@@ -7,7 +7,8 @@
 # Failure: the edge reports every segment of its old catalog as borrowed, although it has no reader. The voter keeps the replaced
 #   files (for 24 hours, by the source), and refuses the push. The space is freed within seconds once the edge is killed.
 # CONTROL=1 does not fill the edge's disk.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0 weir.retryTimeout=10s gc.auto=0
 mount_small_disk voter1 400M
 mount_small_disk edge1 32M
 start_cluster 1 1 "retention = '8s'" "storage.reserved_space = '32MiB'"

@@ -5,9 +5,10 @@
 # Expected: the clone has the tag, at once or after a wait, as it has from a voter.
 # Failure: the edge lists the tag but leaves its object out of the pack. Git exits with 0 and no tag, and `git describe` fails.
 # CONTROL=1 leaves out the large push.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0 weir.retryTimeout=10s gc.auto=0
 VOTER_LISTEN_OFFSET=60
-start_process link python3 $CASES/slow_link.py $WORK/is-slow $((PORT + 1)):$((PORT + 61))
+start_process link python3 $HELPERS/slow_link.py $WORK/is-slow $((PORT + 1)):$((PORT + 61))
 start_cluster 1 1
 EDGE=${URL[edge1]}/game.git VOTER=http://127.0.0.1:$((PORT + 61))/game.git
 commit_random_file readme 100

@@ -5,7 +5,8 @@
 # Expected: the small segments of later pushes are merged. The blob may be served from its intact copy, or be reported as damaged.
 # Failure: every merge reads the blob from the damaged segment, which is not one of its sources, and fails. Segments pile up.
 # CONTROL=1 leaves out the push that restores the old version. The same bit flips.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0 weir.retryTimeout=10s gc.auto=0
 start_cluster 1 0
 commit_random_file level.bin 20000
 cp level.bin $WORK/old

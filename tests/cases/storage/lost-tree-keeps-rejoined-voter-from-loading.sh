@@ -7,7 +7,8 @@
 #   copies none of its segments, and acknowledges no push, so pushes stop when one of the others is down.
 # CONTROL=1 flips a bit of the side branch's blob in place of its tree.
 # With FILE_SIZE=1000 a damaged blob has the same effect, because a voter asks for a segment of up to 1 MiB only as a whole.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0 weir.retryTimeout=10s gc.auto=0
 start_cluster 3 0
 commit_random_file level.bin ${FILE_SIZE:-1500000}
 git checkout -qb side

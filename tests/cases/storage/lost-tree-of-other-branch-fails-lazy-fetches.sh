@@ -6,7 +6,8 @@
 # Failure: the server's prediction for prefetch compares the trees of commits that are near in time, on any branch, and the
 #   lazy fetch fails with its error. With weir.prefetchLimit=0 the same command succeeds.
 # CONTROL=1 leaves out the damage.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0 weir.retryTimeout=10s gc.auto=0
 start_cluster 1 0
 python3 - <<'END' | git fast-import --quiet || fail_setup "cannot create the history"
 for index in range(300):

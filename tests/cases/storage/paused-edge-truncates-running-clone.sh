@@ -5,10 +5,11 @@
 # Expected: the clone completes after the pause.
 # Failure: the pack ends early, since the voter has removed the replaced segments.
 # CONTROL=1 leaves out the pause.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0 weir.retryTimeout=10s gc.auto=0
 start_cluster 1 1 "retention = '20s'" "cache.edge_disk = '8MiB'"
 touch $WORK/is-slow
-start_process link python3 $CASES/slow_link.py $WORK/is-slow $((PORT + 62)):$((PORT + 2))
+start_process link python3 $HELPERS/slow_link.py $WORK/is-slow $((PORT + 62)):$((PORT + 2))
 commit_files() {
   for index in $(seq 14); do head -c 3000000 /dev/urandom >$1$index; done
   git add .

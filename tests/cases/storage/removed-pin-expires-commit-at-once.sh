@@ -6,7 +6,8 @@
 # Expected: the commit's files stay fetchable until the time that `weir pin` printed in the first workspace.
 # Failure: the next garbage collection deletes them, within an eighth of the retention period, and `weir cat` exits with 5.
 # CONTROL=1 leaves out `weir pin --remove`.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0 weir.retryTimeout=10s gc.auto=0
 start_cluster 1 0 "retention = '24s'"
 commit_random_file code/main.c 1000
 git push -q $REMOTE main || fail_setup "push of main"

@@ -6,9 +6,10 @@
 # Expected: a lazy fetch through the edge returns a blob that main reaches, at once or after a wait.
 # Failure: each fetch fails until the whole download ends: "none of 3 peers supplied bytes of segment ...".
 # CONTROL=1 leaves out the small pushes, so the old segment is not merged. The downtime and the download are the same.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0 weir.retryTimeout=10s gc.auto=0
 VOTER_LISTEN_OFFSET=60
-start_process link python3 $CASES/slow_link.py $WORK/is-slow $(for index in 1 2 3; do echo $((PORT + index)):$((PORT + 60 + index)); done)
+start_process link python3 $HELPERS/slow_link.py $WORK/is-slow $(for index in 1 2 3; do echo $((PORT + index)):$((PORT + 60 + index)); done)
 start_cluster 3 1 "retention = '60s'"
 commit_random_file old.bin 200000
 git push -q $REMOTE main || fail_setup "first push"

@@ -5,7 +5,8 @@
 # Expected: the clone has the tag.
 # Failure: the node lists the tag but leaves its object out of the pack. Git exits with 0 and no tag, and `git describe` fails.
 # CONTROL=1 leaves out the restart.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git core.compression=0 weir.cacheSize=0 weir.retryTimeout=10s gc.auto=0
 start_cluster 1 1 "retention = '4s'"
 EDGE=${URL[edge1]}/game.git
 commit_random_file readme 100

@@ -4,10 +4,12 @@
 # Expected: a refusal, as if she had first submitted to main.
 # Failure: the commit lands beside its copy, and undoes the revert. Only the records of the target branch are consulted.
 # CONTROL=1: she first submits to main.
-source "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git pull.rebase=false weir.cacheSize=0
+cd "$WORK" || exit 2
 submit_head() { git push -q origin "HEAD:refs/submit/$1" >/dev/null 2>&1; } # BRANCH
 is_control && branch=main || branch=team
-start_cluster 1 0
+start_team_cluster 1 0
 seed_repository
 clone_with_git ada bob
 use_identity bob

@@ -4,8 +4,10 @@
 # Expected: bob, at the tip of main, is refused the lock, since topic has v2.
 # Failure: in some rounds he gets it, if the submit is checked before v2 arrives and committed after that.
 # Control: the two commands run in sequence, in alternating order.
-. "$(dirname "$0")/lib.sh"
-start_cluster 3 0
+. "$(dirname "$0")/../lib.sh"
+configure_git pull.rebase=false weir.cacheSize=0
+cd "$WORK" || exit 2
+start_team_cluster 3 0
 seed_repository
 clone_with_weir ada bob
 for round in $(seq "${ROUND_COUNT:-15}"); do

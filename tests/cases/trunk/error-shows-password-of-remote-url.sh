@@ -4,8 +4,10 @@
 # Expected: the error omits the password.
 # Failure: it prints the whole URL, for example into a build's log.
 # CONTROL=1: the URL has a wrong port instead.
-. "$(dirname "$0")/lib.sh"
-start_cluster 1 0
+. "$(dirname "$0")/../lib.sh"
+configure_git pull.rebase=false weir.cacheSize=0
+cd "$WORK" || exit 2
+start_team_cluster 1 0
 seed_repository
 clone_with_weir ada
 use_identity ada

@@ -4,15 +4,16 @@
 # Expected: the next copy succeeds.
 # Actual: the eviction of a copy with `Weir-Repeated` finalizes the push. The next copy gets "an earlier copy of the push was refused", and exit code 3.
 # CONTROL=1: only the first copy stalls.
-source "$(dirname "$0")/lib.sh"
-start_cluster 1 0 --set admission.push.max_running=1 --set admission.push.max_admitted=1
+. "$(dirname "$0")/../lib.sh"
+configure_git pull.rebase=false weir.cacheSize=0
+cd "$WORK" || exit 2
+start_team_cluster 1 0 --set admission.push.max_running=1 --set admission.push.max_admitted=1
 seed_repository
 clone_with_weir ada
 clone_with_git bob
 stall_count=3
 ! is_control || stall_count=1
-setsid python3 "$CASES/stall_upload_relay.py" $((PORT + 90)) "$PORT" $stall_count "$WORK" 2>/dev/null &
-EXTRA_PIDS+=" $!"
+setsid python3 "$HELPERS/stall_upload_relay.py" $((PORT + 90)) "$PORT" $stall_count "$WORK" 2>/dev/null &
 disown
 wait_until 10 test -e "$WORK/relay-ready" || fail_setup "no relay"
 use_identity ada

@@ -4,8 +4,10 @@
 # Expected: the deletion of the group is refused, or the members of the new group gain nothing.
 # Failure: it succeeds, and a member of the new group passes the restored repository's rule.
 # CONTROL=1: the repository is not deleted.
-. "$(dirname "$0")/lib.sh"
-start_cluster 1 0
+. "$(dirname "$0")/../lib.sh"
+configure_git pull.rebase=false weir.cacheSize=0
+cd "$WORK" || exit 2
+start_team_cluster 1 0
 seed_repository
 clone_with_git bob
 run_admin group create leads ada && run_admin rule set game push main @leads || fail_setup "no rule"

@@ -4,8 +4,10 @@
 # Expected: after "nothing was locked", ada holds no lock.
 # Actual: ada holds every lock without bob's edit, and bob is refused until she finds out and unlocks.
 # CONTROL=1: the voter is not killed.
-source "$(dirname "$0")/lib.sh"
-start_cluster 1 0 --set admission.push.max_running=1 --set admission.push.max_admitted=1
+. "$(dirname "$0")/../lib.sh"
+configure_git pull.rebase=false weir.cacheSize=0
+cd "$WORK" || exit 2
+start_team_cluster 1 0 --set admission.push.max_running=1 --set admission.push.max_admitted=1
 seed_repository
 FILE_COUNT=8000
 cd "$WORK/seed" || fail_setup "no seed"
@@ -32,15 +34,15 @@ use_identity ada
 if is_control; then
   weir lock 'level/*' 2>"$WORK/lock.log"
 else
-  python3 -u "$CASES/pause_on_proposal.py" "$WORK/cluster/cluster.json" $((FILE_COUNT * 40)) weir lock 'level/*' >"$WORK/paused" 2>"$WORK/lock.log" &
+  python3 -u "$HELPERS/pause_on_proposal.py" "$WORK/cluster/cluster.json" $((FILE_COUNT * 40)) weir lock 'level/*' >"$WORK/paused" 2>"$WORK/lock.log" &
   lock_pid=$!
   wait_until 20 test -s "$WORK/paused" || fail_setup "no grant: $(cat "$WORK/lock.log")"
   sleep .5
   # Keeps the client's few retries from ending before the restart.
   client_pid=$(pgrep --parent $lock_pid)
   kill -STOP "$client_pid"
-  kill_node voter1
-  start_node voter1
+  kill_dev_node voter1
+  start_dev_node voter1
   wait_until 40 git ls-remote "$REMOTE"
   kill -CONT "$client_pid"
   wait $lock_pid

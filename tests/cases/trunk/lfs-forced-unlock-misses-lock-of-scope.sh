@@ -4,8 +4,10 @@
 # Expected: the lock is released.
 # Failure: "no matching locks found", although `git lfs locks` lists it. The search covers only the caller's own locks in other scopes.
 # CONTROL=1: the branch has no scope.
-source "$(dirname "$0")/lib.sh"
-start_cluster 1 0
+. "$(dirname "$0")/../lib.sh"
+configure_git pull.rebase=false weir.cacheSize=0
+cd "$WORK" || exit 2
+start_team_cluster 1 0
 seed_repository
 git -C seed push -q "$REMOTE" main:release/1 || fail_setup "no branch"
 is_control || run_admin rule set game lock-scope 'release/*' >/dev/null || fail_setup "no rule"

@@ -4,8 +4,10 @@
 # Expected: the lock is refused.
 # Failure: it is granted, since only the tree of her HEAD is compared. bob goes on editing the file, and her version can never be submitted.
 # CONTROL=1: ada syncs first.
-. "$(dirname "$0")/lib.sh"
-start_cluster 1 0
+. "$(dirname "$0")/../lib.sh"
+configure_git pull.rebase=false weir.cacheSize=0
+cd "$WORK" || exit 2
+start_team_cluster 1 0
 seed_repository
 clone_with_weir ada bob
 use_identity bob

@@ -4,8 +4,10 @@
 # Expected: bob, at main, is refused the lock, since topic has a newer version.
 # Actual: he gets it. `weir lock` names only the upstream, so the server records no edit branch.
 # Control: topic has no upstream.
-. "$(dirname "$0")/lib.sh"
-start_cluster 1 0
+. "$(dirname "$0")/../lib.sh"
+configure_git pull.rebase=false weir.cacheSize=0
+cd "$WORK" || exit 2
+start_team_cluster 1 0
 seed_repository
 clone_with_weir bob ada
 use_identity ada

@@ -4,8 +4,10 @@
 # Expected: bob can merge her branch into main.
 # Failure: "'art/Tree.psd' is locked by ada, and you are bob; 'art/tree.psd' differs from it only in case".
 # CONTROL=1: the new name is art/oak.psd.
-. "$(dirname "$0")/lib.sh"
-start_cluster 1 0
+. "$(dirname "$0")/../lib.sh"
+configure_git pull.rebase=false weir.cacheSize=0
+cd "$WORK" || exit 2
+start_team_cluster 1 0
 seed_repository
 clone_with_weir ada bob cy
 use_identity ada

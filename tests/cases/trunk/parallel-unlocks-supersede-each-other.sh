@@ -4,8 +4,10 @@
 # Expected: all succeed.
 # Failure: most end with "other lock commands in this workspace came first 100 times", and their locks stay.
 # CONTROL=1: the commands run one at a time.
-source "$(dirname "$0")/lib.sh"
-start_cluster 3 0
+. "$(dirname "$0")/../lib.sh"
+configure_git pull.rebase=false weir.cacheSize=0
+cd "$WORK" || exit 2
+start_team_cluster 3 0
 seed_repository
 clone_with_weir ada
 use_identity ada

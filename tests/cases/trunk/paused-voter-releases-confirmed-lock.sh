@@ -5,8 +5,10 @@
 # Expected: ada holds the locks until she releases them.
 # Failure: the resumed voter repeats its check for the latest edit with the old HEAD, sees ada's own submit, and releases all her locks. bob locks and edits the file.
 # CONTROL=1: no voter is paused.
-. "$(dirname "$0")/lib.sh"
-start_cluster 3 0
+. "$(dirname "$0")/../lib.sh"
+configure_git pull.rebase=false weir.cacheSize=0
+cd "$WORK" || exit 2
+start_team_cluster 3 0
 seed_repository
 FILE_COUNT=${FILE_COUNT:-8000} PAUSE_SECONDS=${PAUSE_SECONDS:-0}
 cd "$WORK/seed" || exit 2
@@ -21,7 +23,7 @@ for attempt in 1 2 3 4 5; do
   paused_pid=
   if is_control; then
     weir lock 'level/*'
-  else paused_pid=$(python3 "$CASES/pause_on_proposal.py" "$WORK/cluster/cluster.json" $((FILE_COUNT * 40)) weir lock 'level/*'); fi || fail_setup "no lock"
+  else paused_pid=$(python3 "$HELPERS/pause_on_proposal.py" "$WORK/cluster/cluster.json" $((FILE_COUNT * 40)) weir lock 'level/*'); fi || fail_setup "no lock"
   commit_file level/actor-0.uasset "ada $attempt"
   weir submit || fail_setup "no submit"
   weir locks --mine level/actor-0.uasset | grep -q ada || fail_setup "ada has no lock before the voter resumes"

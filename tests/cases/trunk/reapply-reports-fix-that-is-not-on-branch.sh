@@ -5,8 +5,10 @@
 # Expected: main has the fix, or the submit is refused.
 # Failure: exit code 0 and "is on main", but main never has the fix. The local main moves to release's commit.
 # CONTROL=1: no merge.
-. "$(dirname "$0")/lib.sh"
-start_cluster 1 0
+. "$(dirname "$0")/../lib.sh"
+configure_git pull.rebase=false weir.cacheSize=0
+cd "$WORK" || exit 2
+start_team_cluster 1 0
 seed_repository
 clone_with_weir ada bob cy
 use_identity bob

@@ -4,8 +4,10 @@
 # Expected: one command releases one lock, that of bob. ada keeps hers.
 # Failure: the repetition releases ada's lock too. The command exits with 0 and names only bob, and ada is not told.
 # CONTROL=1: the response is delivered after ada has taken the lock.
-. "$(dirname "$0")/lib.sh"
-start_cluster 1 0
+. "$(dirname "$0")/../lib.sh"
+configure_git pull.rebase=false weir.cacheSize=0
+cd "$WORK" || exit 2
+start_team_cluster 1 0
 seed_repository
 run_admin token create lead --maintain game >"$WORK/lead.token" || fail_setup "no token"
 clone_with_weir ada bob lead
@@ -14,8 +16,7 @@ weir lock art/hero.psd || fail_setup "no lock"
 use_identity ada
 condition="weir lock art/hero.psd 2>/dev/null && touch $WORK/granted"
 ! is_control || condition="$condition && false"
-setsid python3 "$CASES/cut_response_relay.py" $((PORT + 90)) "$PORT" "$WORK/relay-ready" "test ! -e $WORK/granted && $condition" &
-EXTRA_PIDS=$!
+setsid python3 "$HELPERS/cut_response_relay.py" $((PORT + 90)) "$PORT" "$WORK/relay-ready" "test ! -e $WORK/granted && $condition" &
 disown
 wait_until 10 test -e "$WORK/relay-ready" || fail_setup "no relay"
 use_identity lead

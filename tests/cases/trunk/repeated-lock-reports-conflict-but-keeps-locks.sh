@@ -4,16 +4,17 @@
 # Expected: the command succeeds, or it is refused and ada holds no lock.
 # Failure: "nothing was locked", exit code 3, and ada holds the other lock.
 # CONTROL=1: the response is delivered.
-source "$(dirname "$0")/lib.sh"
-start_cluster 1 0
+. "$(dirname "$0")/../lib.sh"
+configure_git pull.rebase=false weir.cacheSize=0
+cd "$WORK" || exit 2
+start_team_cluster 1 0
 seed_repository
 run_admin token create lead --maintain game >"$WORK/lead.token" 2>/dev/null || fail_setup "no token"
 clone_with_weir ada lead
 use_identity lead
 condition="weir locks | grep hero | grep -q ada && weir unlock --force art/hero.psd && weir lock art/hero.psd"
 ! is_control || condition="$condition && false"
-setsid python3 "$CASES/cut_response_relay.py" $((PORT + 90)) "$PORT" "$WORK/relay-ready" "$condition" >/dev/null 2>&1 &
-EXTRA_PIDS+=" $!"
+setsid python3 "$HELPERS/cut_response_relay.py" $((PORT + 90)) "$PORT" "$WORK/relay-ready" "$condition" >/dev/null 2>&1 &
 disown
 wait_until 10 test -e "$WORK/relay-ready" || fail_setup "no relay"
 use_identity ada

@@ -4,8 +4,10 @@
 # Expected: the one command undoes one change, and bob's acknowledged push stays on the protected branch.
 # Failure: the HTTP client sends the request again, which undoes bob's push. The command exits with 0 and prints the value that the operator expects.
 # CONTROL=1: the response is delivered after bob's push.
-. "$(dirname "$0")/lib.sh"
-start_cluster 1 0
+. "$(dirname "$0")/../lib.sh"
+configure_git pull.rebase=false weir.cacheSize=0
+cd "$WORK" || exit 2
+start_team_cluster 1 0
 seed_repository
 clone_with_git bob
 cd "$WORK/seed" || exit 2
@@ -16,8 +18,7 @@ commit_file src/a.c bob
 # bob's push is a fast-forward only after the restore.
 condition="test ! -e $WORK/pushed && git push -q 2>/dev/null && touch $WORK/pushed"
 ! is_control || condition+=" && false"
-setsid python3 "$CASES/cut_response_relay.py" $((PORT + 90)) "$PORT" "$WORK/relay-ready" "$condition" &
-EXTRA_PIDS=$!
+setsid python3 "$HELPERS/cut_response_relay.py" $((PORT + 90)) "$PORT" "$WORK/relay-ready" "$condition" &
 disown
 wait_until 10 test -e "$WORK/relay-ready" || fail_setup "no relay"
 WEIR_URL=https://127.0.0.1:$((PORT + 90)) run_admin ref restore game main

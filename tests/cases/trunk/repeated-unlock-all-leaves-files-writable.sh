@@ -4,8 +4,10 @@
 # Expected: the released file is read-only again.
 # Actual: "Unlocked 0 files". The lock is released, and the file stays writable, so ada can edit it while bob holds the lock.
 # CONTROL=1: the response is delivered.
-source "$(dirname "$0")/lib.sh"
-start_cluster 1 0
+. "$(dirname "$0")/../lib.sh"
+configure_git pull.rebase=false weir.cacheSize=0
+cd "$WORK" || exit 2
+start_team_cluster 1 0
 seed_repository
 cd "$WORK/seed" || fail_setup "no seed"
 commit_file .gitattributes '*.psd lockable'
@@ -16,8 +18,7 @@ weir lock art/hero.psd || fail_setup "no lock"
 use_identity bob
 condition="weir lock art/hero.psd 2>/dev/null"
 ! is_control || condition="$condition && false"
-setsid python3 "$CASES/cut_response_relay.py" $((PORT + 90)) "$PORT" "$WORK/relay-ready" "$condition" &
-EXTRA_PIDS+=" $!"
+setsid python3 "$HELPERS/cut_response_relay.py" $((PORT + 90)) "$PORT" "$WORK/relay-ready" "$condition" &
 disown
 wait_until 10 test -e "$WORK/relay-ready" || fail_setup "no relay"
 use_identity ada

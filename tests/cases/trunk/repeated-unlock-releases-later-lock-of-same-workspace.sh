@@ -4,16 +4,17 @@
 # Expected: the unlock releases art/hero.psd only.
 # Failure: the repetition is superseded, takes a greater number, and releases the new lock too, despite its unsubmitted edit.
 # CONTROL=1: the response is delivered after the new lock.
-source "$(dirname "$0")/lib.sh"
-start_cluster 1 0
+. "$(dirname "$0")/../lib.sh"
+configure_git pull.rebase=false weir.cacheSize=0
+cd "$WORK" || exit 2
+start_team_cluster 1 0
 seed_repository
 clone_with_weir bob ada
 use_identity ada
 weir lock art/hero.psd || fail_setup "no lock"
 condition="test ! -e $WORK/granted && ! weir locks | grep -q hero && timeout 20 weir lock src/a.c && echo edit >src/a.c && touch $WORK/granted"
 ! is_control || condition="$condition && false"
-setsid python3 "$CASES/cut_response_relay.py" $((PORT + 90)) "$PORT" "$WORK/relay-ready" "$condition" &
-EXTRA_PIDS+=" $!"
+setsid python3 "$HELPERS/cut_response_relay.py" $((PORT + 90)) "$PORT" "$WORK/relay-ready" "$condition" &
 disown
 wait_until 10 test -e "$WORK/relay-ready" || fail_setup "no relay"
 output=$(https_proxy=http://127.0.0.1:$((PORT + 90)) no_proxy='' NO_PROXY='' weir unlock --all 2>&1)

@@ -4,8 +4,10 @@
 # Expected: one command releases one lock. The second workspace keeps its lock.
 # Actual: the repetition releases the new lock too, with no message, and bob is granted it.
 # CONTROL=1: the response is delivered after the second workspace has taken the lock.
-source "$(dirname "$0")/lib.sh"
-start_cluster 1 0
+. "$(dirname "$0")/../lib.sh"
+configure_git pull.rebase=false weir.cacheSize=0
+cd "$WORK" || exit 2
+start_team_cluster 1 0
 seed_repository
 cp "$WORK/ada.token" "$WORK/second.token"
 clone_with_weir ada second bob
@@ -14,8 +16,7 @@ weir lock art/hero.psd || fail_setup "no lock"
 use_identity second
 condition="test ! -e $WORK/granted && weir lock art/hero.psd 2>/dev/null && touch $WORK/granted"
 ! is_control || condition="$condition && false"
-setsid python3 "$CASES/cut_response_relay.py" $((PORT + 90)) "$PORT" "$WORK/relay-ready" "$condition" &
-EXTRA_PIDS+=" $!"
+setsid python3 "$HELPERS/cut_response_relay.py" $((PORT + 90)) "$PORT" "$WORK/relay-ready" "$condition" &
 disown
 wait_until 10 test -e "$WORK/relay-ready" || fail_setup "no relay"
 use_identity ada

@@ -4,8 +4,10 @@
 # Expected: exit code 0, or an unknown outcome.
 # Actual: "nothing was unlocked" and exit code 3, although both of ada's locks are released. She believes that she still holds src/a.c.
 # CONTROL=1: the response is delivered after bob has taken the lock.
-source "$(dirname "$0")/lib.sh"
-start_cluster 1 0
+. "$(dirname "$0")/../lib.sh"
+configure_git pull.rebase=false weir.cacheSize=0
+cd "$WORK" || exit 2
+start_team_cluster 1 0
 seed_repository
 clone_with_weir ada bob
 use_identity ada
@@ -13,8 +15,7 @@ weir lock art/hero.psd src/a.c || fail_setup "no lock"
 use_identity bob
 condition="test ! -e $WORK/granted && weir lock art/hero.psd 2>/dev/null && touch $WORK/granted"
 ! is_control || condition="$condition && false"
-setsid python3 "$CASES/cut_response_relay.py" $((PORT + 90)) "$PORT" "$WORK/relay-ready" "$condition" &
-EXTRA_PIDS+=" $!"
+setsid python3 "$HELPERS/cut_response_relay.py" $((PORT + 90)) "$PORT" "$WORK/relay-ready" "$condition" &
 disown
 wait_until 10 test -e "$WORK/relay-ready" || fail_setup "no relay"
 use_identity ada

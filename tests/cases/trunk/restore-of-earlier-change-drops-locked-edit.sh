@@ -3,8 +3,10 @@
 # Expected: the edit stays, or the command names the lock.
 # Failure: the locked file goes back to its old version with no warning. The lock stays.
 # CONTROL=1: the administrator undoes her own submit.
-. "$(dirname "$0")/lib.sh"
-start_cluster 1 0
+. "$(dirname "$0")/../lib.sh"
+configure_git pull.rebase=false weir.cacheSize=0
+cd "$WORK" || exit 2
+start_team_cluster 1 0
 seed_repository
 clone_with_weir ada bob
 use_identity bob

@@ -4,8 +4,10 @@
 # Expected: `ref restore` undoes the force-push. Any writer may push the same update.
 # Failure: it is refused, with the advice to break ada's lock.
 # CONTROL=1: no lock.
-. "$(dirname "$0")/lib.sh"
-start_cluster 1 0
+. "$(dirname "$0")/../lib.sh"
+configure_git pull.rebase=false weir.cacheSize=0
+cd "$WORK" || exit 2
+start_team_cluster 1 0
 seed_repository
 clone_with_weir ada bob cy
 use_identity bob

@@ -4,8 +4,10 @@
 # Expected: cy, who has v0, is refused the lock, since the branch has v1 and main has never had it in its history.
 # Failure: the lock is granted, and cy's edit lands. The branch then conflicts in a binary file.
 # CONTROL=1: no merge and no restoration. The refs have the same values.
-. "$(dirname "$0")/lib.sh"
-start_cluster 1 0
+. "$(dirname "$0")/../lib.sh"
+configure_git pull.rebase=false weir.cacheSize=0
+cd "$WORK" || exit 2
+start_team_cluster 1 0
 seed_repository
 clone_with_weir ada bob cy
 use_identity ada

@@ -4,8 +4,10 @@
 # Expected: bob, at the tip of main, can lock the file, since main has merged the edit.
 # Failure: paint counts again. The lock is refused, and the message tells bob to merge the edit that was reverted.
 # CONTROL=1: the submit is not replayed, since main has not moved.
-. "$(dirname "$0")/lib.sh"
-start_cluster 1 0
+. "$(dirname "$0")/../lib.sh"
+configure_git pull.rebase=false weir.cacheSize=0
+cd "$WORK" || exit 2
+start_team_cluster 1 0
 seed_repository
 clone_with_weir ada bob
 clone_with_git cy

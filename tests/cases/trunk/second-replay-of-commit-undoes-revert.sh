@@ -3,8 +3,10 @@
 # Expected: the revert stays.
 # Failure: the copy from team lands, and undoes the revert.
 # CONTROL=1: the original commit is submitted again, in place of team.
-. "$(dirname "$0")/lib.sh"
-start_cluster 1 0
+. "$(dirname "$0")/../lib.sh"
+configure_git pull.rebase=false weir.cacheSize=0
+cd "$WORK" || exit 2
+start_team_cluster 1 0
 seed_repository
 clone_with_git ada bob
 use_identity bob

@@ -4,8 +4,10 @@
 # Expected: her next `weir submit --unlock` of the file lands, as `weir unlock` would succeed.
 # Failure: it is refused, naming "a commit that is not being pushed" on the stale branch.
 # CONTROL=1: main is not merged into the stale branch.
-. "$(dirname "$0")/lib.sh"
-start_cluster 1 0
+. "$(dirname "$0")/../lib.sh"
+configure_git pull.rebase=false weir.cacheSize=0
+cd "$WORK" || exit 2
+start_team_cluster 1 0
 seed_repository
 clone_with_weir ada bob cy
 use_identity ada

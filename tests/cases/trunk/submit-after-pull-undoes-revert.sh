@@ -4,8 +4,10 @@
 # Expected: the reverted commit does not land again, or the submit is refused.
 # Failure: the submit is a fast-forward, so the original commit lands beside its replayed copy and silently undoes bob's revert.
 # CONTROL=1: ada's first submit is not replayed, since main has not moved.
-. "$(dirname "$0")/lib.sh"
-start_cluster 1 0
+. "$(dirname "$0")/../lib.sh"
+configure_git pull.rebase=false weir.cacheSize=0
+cd "$WORK" || exit 2
+start_team_cluster 1 0
 seed_repository
 clone_with_git ada bob
 use_identity bob

@@ -4,8 +4,10 @@
 # Expected: both land, or the refusal says to push the submodule first.
 # Failure: "src refspec '<id>' must name a ref", exit code 2. Git passes the submit's refspec on to the submodule.
 # CONTROL=1: the submodule is pushed first.
-source "$(dirname "$0")/lib.sh"
-start_cluster 1 0
+. "$(dirname "$0")/../lib.sh"
+configure_git pull.rebase=false weir.cacheSize=0
+cd "$WORK" || exit 2
+start_team_cluster 1 0
 seed_repository
 run_admin repo create library >/dev/null || fail_setup "no repository"
 WEIR_TOKEN=$(cat "$WORK/cluster/admin-token")

@@ -5,8 +5,10 @@
 # Expected: the submit is refused because of the older commit.
 # Failure: only the newest removed commit is examined, so the secret is on main again without reapply.
 # CONTROL=1: the newer commit is not removed.
-. "$(dirname "$0")/lib.sh"
-start_cluster 1 0
+. "$(dirname "$0")/../lib.sh"
+configure_git pull.rebase=false weir.cacheSize=0
+cd "$WORK" || exit 2
+start_team_cluster 1 0
 seed_repository
 clone_with_git ada bob
 use_identity bob

@@ -4,8 +4,10 @@
 # Expected: the submit is refused, as it is if the commit had kept its id.
 # Failure: it is accepted without reapply, and the removed file is on main again.
 # CONTROL=1: the first submit is not replayed, since main has not moved.
-. "$(dirname "$0")/lib.sh"
-start_cluster 1 0
+. "$(dirname "$0")/../lib.sh"
+configure_git pull.rebase=false weir.cacheSize=0
+cd "$WORK" || exit 2
+start_team_cluster 1 0
 seed_repository
 clone_with_git ada bob
 use_identity bob

@@ -4,8 +4,10 @@
 # Expected: the push succeeds and the lock is released, or the push is refused.
 # Failure: the push succeeds with no warning, and the lock stays.
 # CONTROL=1: the commit has not landed before.
-. "$(dirname "$0")/lib.sh"
-start_cluster 1 0
+. "$(dirname "$0")/../lib.sh"
+configure_git pull.rebase=false weir.cacheSize=0
+cd "$WORK" || exit 2
+start_team_cluster 1 0
 seed_repository
 clone_with_weir ada
 use_identity ada

@@ -4,8 +4,10 @@
 # Expected: it lands, as the same commit does with a push.
 # Failure: rule 'portable-paths' refuses it. Where a push rule allows only submits, main cannot be merged into the branch.
 # CONTROL=1: the merge is pushed.
-. "$(dirname "$0")/lib.sh"
-start_cluster 1 0
+. "$(dirname "$0")/../lib.sh"
+configure_git pull.rebase=false weir.cacheSize=0
+cd "$WORK" || exit 2
+start_team_cluster 1 0
 seed_repository
 cd "$WORK/seed" || exit 2
 git push -q "$REMOTE" main:release || fail_setup "no branch"

@@ -5,9 +5,11 @@
 # Expected: the refusal names the landed commit that she must drop, as it does if main has not moved.
 # Failure: the rebase copies the reverted commit, and the submit lands it with no warning.
 # CONTROL=1: main does not move again.
-source "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git pull.rebase=false weir.cacheSize=0
+cd "$WORK" || exit 2
 submit_head() { git push -q origin HEAD:refs/submit/main 2>&1; }
-start_cluster 1 0
+start_team_cluster 1 0
 seed_repository
 clone_with_git ada bob
 use_identity bob

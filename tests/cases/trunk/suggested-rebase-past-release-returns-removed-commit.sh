@@ -5,9 +5,11 @@
 # Expected: the advice drops the removed second commit too.
 # Failure: the advice names the release's commit, so the rebase copies the removed one, and the next submit lands it.
 # CONTROL=1: there is no release branch.
-source "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git pull.rebase=false weir.cacheSize=0
+cd "$WORK" || exit 2
 submit_head() { git push -q origin HEAD:refs/submit/main 2>&1; }
-start_cluster 1 0
+start_team_cluster 1 0
 seed_repository
 { run_admin ref unprotect game HEAD && run_admin ref protect game release; } >/dev/null 2>&1 || fail_setup "no protection"
 clone_with_git bob

@@ -5,9 +5,11 @@
 # Expected: only her new commit lands.
 # Failure: the message names the removed first parent only. Its range includes the merged, removed copy, so the secret is on main again.
 # CONTROL=1: she pulls with --rebase.
-source "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+configure_git pull.rebase=false weir.cacheSize=0
+cd "$WORK" || exit 2
 submit_head() { git push -q origin HEAD:refs/submit/main 2>&1; }
-start_cluster 1 0
+start_team_cluster 1 0
 seed_repository
 clone_with_git ada bob
 use_identity bob

@@ -5,8 +5,10 @@
 # Expected: the tag is refused too, since no branch has its commit.
 # Failure: the tag is created.
 # Control: bob pushes only the tag.
-. "$(dirname "$0")/lib.sh"
-start_cluster 1 0
+. "$(dirname "$0")/../lib.sh"
+configure_git pull.rebase=false weir.cacheSize=0
+cd "$WORK" || exit 2
+start_team_cluster 1 0
 seed_repository
 run_step git -C "$WORK/seed" push "$REMOTE" main:release/1
 run_step run_admin rule set game lock-scope 'release/*'

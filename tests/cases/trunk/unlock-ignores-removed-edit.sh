@@ -4,8 +4,10 @@
 # Expected: `weir unlock` exits with 3, since only her local main has the edit.
 # Failure: it releases the lock. bob can lock and change the file, after which her edit cannot be merged.
 # CONTROL=1: the edit is never submitted.
-. "$(dirname "$0")/lib.sh"
-start_cluster 1 0
+. "$(dirname "$0")/../lib.sh"
+configure_git pull.rebase=false weir.cacheSize=0
+cd "$WORK" || exit 2
+start_team_cluster 1 0
 seed_repository
 clone_with_weir ada bob
 use_identity ada

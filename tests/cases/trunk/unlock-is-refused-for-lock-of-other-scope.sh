@@ -6,8 +6,10 @@
 # Failure: "it would unlock 'art/hero.psd', which has a commit that is not being pushed, on refs/heads/release".
 #         The submit to release is refused in the same way, because of main.
 # CONTROL=1: no commit on release.
-. "$(dirname "$0")/lib.sh"
-start_cluster 1 0
+. "$(dirname "$0")/../lib.sh"
+configure_git pull.rebase=false weir.cacheSize=0
+cd "$WORK" || exit 2
+start_team_cluster 1 0
 seed_repository
 clone_with_weir ada bob cy
 use_identity ada

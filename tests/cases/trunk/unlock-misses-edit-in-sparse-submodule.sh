@@ -4,8 +4,10 @@
 # Expected: exit code 3.
 # Failure: the lock is released. Git has moved core.worktree to config.worktree, which the check does not read.
 # CONTROL=1: no sparse checkout.
-. "$(dirname "$0")/lib.sh"
-start_cluster 1 0
+. "$(dirname "$0")/../lib.sh"
+configure_git pull.rebase=false weir.cacheSize=0
+cd "$WORK" || exit 2
+start_team_cluster 1 0
 seed_repository
 clone_with_weir ada bob cy
 use_identity ada

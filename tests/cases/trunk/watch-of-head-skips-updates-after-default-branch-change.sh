@@ -4,8 +4,10 @@
 # Expected: the resumed watch prints the update of main, as a running one did, or exits with 5.
 # Failure: it skips that update with no error.
 # CONTROL=1: the default branch stays.
-. "$(dirname "$0")/lib.sh"
-start_cluster 1 0
+. "$(dirname "$0")/../lib.sh"
+configure_git pull.rebase=false weir.cacheSize=0
+cd "$WORK" || exit 2
+start_team_cluster 1 0
 seed_repository
 cd "$WORK/seed" || exit 2
 git push -q "$REMOTE" main:next || fail_setup "no branch"

@@ -5,15 +5,17 @@
 # Expected: Git and reads of other files work, or fail within weir.retryTimeout (3 s here).
 # Failure: every Git command and every read of a file that is not cached blocks without a limit.
 # CONTROL=1 includes a copy of the file that is outside the mount.
-. "$(dirname "$(realpath "$0")")/lib.sh"
-mkdir seed/tools seed/src
-printf '[alias]\n\tst = status\n' >seed/tools/gitconfig
-echo content >seed/src/main.c
-push_seed
+. "$(dirname "$0")/../lib.sh"
+cd "$WORK" || exit 2
+start_dev_cluster 1
+mkdir source/tools source/src
+printf '[alias]\n\tst = status\n' >source/tools/gitconfig
+echo content >source/src/main.c
+commit_and_push_source
 git config --global weir.retryTimeout 3s
-timeout 60 weir clone --virtual "$URL" game >/dev/null || fail_setup clone
-included_path=$T/game/tools/gitconfig
-[ -z "${CONTROL:-}" ] || included_path=$T/seed/tools/gitconfig
+timeout 60 weir clone --virtual "$REMOTE" game >/dev/null || fail_setup clone
+included_path=$WORK/game/tools/gitconfig
+! is_control || included_path=$WORK/source/tools/gitconfig
 timeout 20 git -C game config include.path "$included_path" || fail_setup "git config"
 timeout -s KILL 30 git -C game st >/dev/null 2>&1
 git_exit_code=$?

@@ -5,12 +5,13 @@
 # Expected: the file has the store after the next mount, or the program gets an error.
 # Failure: munmap and close succeed, and the file has its old content.
 # CONTROL=1 makes the program call msync before the kill.
-cases_directory=$(dirname "$(realpath "$0")")
-. "$cases_directory/lib.sh"
-head -c 100K /dev/urandom >seed/level.bin
-push_seed
-timeout 60 weir clone --virtual "$URL" game >/dev/null || fail_setup clone
-USES_MSYNC=${CONTROL:-} timeout 150 python3 "$cases_directory/map_and_store.py" game/level.bin "$T/stored" >program.log 2>&1 &
+. "$(dirname "$0")/../lib.sh"
+cd "$WORK" || exit 2
+start_dev_cluster 1
+head -c 100K /dev/urandom >source/level.bin
+commit_and_push_source
+timeout 60 weir clone --virtual "$REMOTE" game >/dev/null || fail_setup clone
+USES_MSYNC=${CONTROL/0/} timeout 150 python3 "$HELPERS/map_and_store.py" game/level.bin "$WORK/stored" >program.log 2>&1 &
 program_pid=$!
 wait_until 60 test -e stored || fail_setup "the program did not store"
 kill -KILL "$(get_daemon_pid)"

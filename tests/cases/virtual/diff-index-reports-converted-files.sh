@@ -5,19 +5,21 @@
 #   to mark a version as dirty.
 # Failure: it exits with 1 and names the unedited file, after the clone and again after each sync, until a command refreshes the index.
 # CONTROL=1 uses a workspace of real files.
-. "$(dirname "$(realpath "$0")")/lib.sh"
-echo '*.bat eol=crlf' >seed/.gitattributes
-printf 'a\r\nb\r\n' >seed/build.bat
-echo 1 >seed/main.c
-push_seed
+. "$(dirname "$0")/../lib.sh"
+cd "$WORK" || exit 2
+start_dev_cluster 1
+echo '*.bat eol=crlf' >source/.gitattributes
+printf 'a\r\nb\r\n' >source/build.bat
+echo 1 >source/main.c
+commit_and_push_source
 option=--virtual
-[ -z "${CONTROL:-}" ] || option=
-timeout 60 weir clone $option "$URL" game >/dev/null || fail_setup clone
+! is_control || option=
+timeout 60 weir clone $option "$REMOTE" game >/dev/null || fail_setup clone
 cd game || exit 2
 sleep 2
 timeout 60 git status -s
-echo 2 >../seed/main.c
-push_seed
+echo 2 >../source/main.c
+commit_and_push_source
 timeout 60 weir sync >/dev/null || fail_setup sync
 changed_paths=$(timeout 60 git diff-index --name-only HEAD) || fail_setup "git diff-index"
 [ -z "$changed_paths" ] || report_wrong "git diff-index HEAD reports an unedited file after a sync: $changed_paths"

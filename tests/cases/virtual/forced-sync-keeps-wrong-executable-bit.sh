@@ -4,18 +4,20 @@
 # Expected: the script has mode 755, as in a workspace of real files.
 # Failure: the sync exits with 0 and the script has mode 644. keep_name() resets the mode from the node's own bits, not from the commit.
 # CONTROL=1 uses a workspace of real files.
-. "$(dirname "$(realpath "$0")")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+cd "$WORK" || exit 2
+start_dev_cluster 1
 umask 022
-printf '#!/bin/sh\necho built\n' >seed/build.sh
-push_seed
+printf '#!/bin/sh\necho built\n' >source/build.sh
+commit_and_push_source
 option=--virtual
-[ -z "${CONTROL:-}" ] || option=
-timeout 60 weir clone $option "$URL" game >/dev/null || fail_setup clone
+! is_control || option=
+timeout 60 weir clone $option "$REMOTE" game >/dev/null || fail_setup clone
 cd game || exit 2
 timeout 20 git config core.fileMode false
-timeout 20 cp ../seed/build.sh build.sh || fail_setup cp
-chmod +x ../seed/build.sh
-push_seed
+timeout 20 cp ../source/build.sh build.sh || fail_setup cp
+chmod +x ../source/build.sh
+commit_and_push_source
 timeout 60 weir sync --force --clean >/dev/null || {
   echo "OK: the sync failed"
   exit 0

@@ -5,16 +5,17 @@
 # Expected: as in a plain checkout, Git refuses to overwrite the local change.
 # Failure: Git takes the file for unchanged, replaces it and exits with 0. The store is nowhere, and munmap and close succeed.
 # CONTROL=1 uses a plain Git checkout.
-cases_directory=$(dirname "$(realpath "$0")")
-. "$cases_directory/lib.sh"
-head -c 60M /dev/urandom >seed/level.bin
-push_seed
-echo "another version" >seed/level.bin
-push_seed other
-if [ -n "${CONTROL:-}" ]; then git clone -q "$URL" game; else timeout 60 weir clone --virtual "$URL" game >/dev/null; fi || fail_setup clone
+. "$(dirname "$0")/../lib.sh"
+cd "$WORK" || exit 2
+start_dev_cluster 1
+head -c 60M /dev/urandom >source/level.bin
+commit_and_push_source
+echo "another version" >source/level.bin
+commit_and_push_source other
+if is_control; then git clone -q "$REMOTE" game; else timeout 60 weir clone --virtual "$REMOTE" game >/dev/null; fi || fail_setup clone
 sleep 2
 timeout 60 git -C game status -s || fail_setup "git status"
-timeout 150 python3 "$cases_directory/map_and_store.py" game/level.bin "$T/stored" >program.log 2>&1 &
+timeout 150 python3 "$HELPERS/map_and_store.py" game/level.bin "$WORK/stored" >program.log 2>&1 &
 program_pid=$!
 wait_until 60 test -e stored || fail_setup "the program did not store"
 timeout 100 git -C game checkout -q other 2>/dev/null

@@ -6,13 +6,15 @@
 # Failure: both commands exit with 0, and the commit has the old .gitmodules, so `git submodule update --init` fails in every clone of it.
 #   Git 2.39 and 2.56 behave alike.
 # CONTROL=1 uses a workspace of real files.
-. "$(dirname "$(realpath "$0")")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+cd "$WORK" || exit 2
+start_dev_cluster 1
 weir admin repo create library >/dev/null && git init -q library && git -C library commit -q --allow-empty -m first &&
-  git -C library push -q "$WEIR_URL/library.git" main && git -C seed submodule -q add "$WEIR_URL/library.git" library || fail_setup submodule
-push_seed
+  git -C library push -q "$WEIR_URL/library.git" main && git -C source submodule -q add "$WEIR_URL/library.git" library || fail_setup submodule
+commit_and_push_source
 option=--virtual
-[ -z "${CONTROL:-}" ] || option=
-timeout 60 weir clone $option --recurse-submodules "$URL" game >/dev/null || fail_setup clone
+! is_control || option=
+timeout 60 weir clone $option --recurse-submodules "$REMOTE" game >/dev/null || fail_setup clone
 cd game || exit 2
 timeout 20 mkdir third_party
 timeout 60 git mv library third_party/library && timeout 60 git commit -qm "Move the submodule" || {

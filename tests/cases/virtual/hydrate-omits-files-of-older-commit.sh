@@ -5,19 +5,21 @@
 # Expected: every file of the mount can be read while the server is down.
 # Failure: hydrate exits with 0, and the renamed files give EIO.
 # CONTROL=1 leaves out the sync.
-. "$(dirname "$(realpath "$0")")/lib.sh"
-mkdir seed/config
-echo "version 1" >seed/config/game.ini
-push_seed
-timeout 60 weir clone --virtual "$URL" game >/dev/null || fail_setup clone
+. "$(dirname "$0")/../lib.sh"
+cd "$WORK" || exit 2
+start_dev_cluster 1
+mkdir source/config
+echo "version 1" >source/config/game.ini
+commit_and_push_source
+timeout 60 weir clone --virtual "$REMOTE" game >/dev/null || fail_setup clone
 timeout 20 mv game/config game/config.old || fail_setup mv
-if [ -z "${CONTROL:-}" ]; then
-  echo "version 2" >seed/config/game.ini
-  push_seed
+if ! is_control; then
+  echo "version 2" >source/config/game.ini
+  commit_and_push_source
   (cd game && timeout 60 weir sync >/dev/null) || fail_setup sync
 fi
 (cd game && timeout 60 weir hydrate >/dev/null) || fail_setup hydrate
-stop_server
+stop_dev_cluster
 content=$(timeout 150 cat game/config.old/game.ini 2>&1)
 [ "$content" = "version 1" ] || report_wrong "offline after weir hydrate: $content"
 echo "OK: the file is readable offline"

@@ -5,14 +5,16 @@
 # Failure: it exits with 4 ("object ... is not in the repository"), because a forced sync needs the revision on the server. The mount stays
 #   empty, and every Git command that reads the index fails. `weir sync --force main` works, and drops the commit from the branch.
 # CONTROL=1 pushes the commit first.
-. "$(dirname "$(realpath "$0")")/lib.sh"
-echo old >seed/file
-push_seed
-timeout 60 weir clone --virtual "$URL" game >/dev/null || fail_setup clone
+. "$(dirname "$0")/../lib.sh"
+cd "$WORK" || exit 2
+start_dev_cluster 1
+echo old >source/file
+commit_and_push_source
+timeout 60 weir clone --virtual "$REMOTE" game >/dev/null || fail_setup clone
 echo committed >game/file
 timeout 30 git -C game commit -qam local || fail_setup commit
 commit=$(timeout 20 git -C game rev-parse HEAD)
-[ -z "${CONTROL:-}" ] || timeout 60 weir -C game push >/dev/null || fail_setup push
+! is_control || timeout 60 weir -C game push >/dev/null || fail_setup push
 timeout 60 weir unmount game >/dev/null || fail_setup unmount
 printf XXXX | dd of="$(echo game/.weir-*/weir-virtual/journal)" bs=1 seek=100 conv=notrunc status=none
 timeout 60 weir mount game >mount.log 2>&1

@@ -5,22 +5,24 @@
 # Expected: the library fails, or the commit keeps the other files.
 # Failure: the index has no entry, and the commit deletes every tracked file.
 # CONTROL=1 does not kill the sync. GIT_CLIENTS is a prefix whose bin/python3 has pygit2.
-. "$(dirname "$(realpath "$0")")/lib.sh"
+. "$(dirname "$0")/../lib.sh"
+cd "$WORK" || exit 2
+start_dev_cluster 1
 python=${GIT_CLIENTS:?}/bin/python3
 export PYTHONDONTWRITEBYTECODE=1
 "$python" -c 'import pygit2' || fail_setup "pygit2 is absent"
-mkdir seed/src
-echo 1 >seed/src/main.c
-echo 1 >seed/README
-push_seed
-timeout 60 weir clone --virtual "$URL" game >/dev/null || fail_setup clone
-echo 2 >seed/README
-push_seed
+mkdir source/src
+echo 1 >source/src/main.c
+echo 1 >source/README
+commit_and_push_source
+timeout 60 weir clone --virtual "$REMOTE" game >/dev/null || fail_setup clone
+echo 2 >source/README
+commit_and_push_source
 timeout 60 weir -C game fetch >/dev/null || fail_setup fetch
-hook=$(echo "$T"/.weir-*)/hooks/reference-transaction
+hook=$(echo "$WORK"/.weir-*)/hooks/reference-transaction
 # The hook only times the signal.
-[ -n "${CONTROL:-}" ] || {
-  printf '#!/bin/sh\n[ "$1" = committed ] && grep -q refs/heads/main && kill -KILL "$(cat %s)"\nexit 0\n' "$T/sync.pid" >"$hook"
+is_control || {
+  printf '#!/bin/sh\n[ "$1" = committed ] && grep -q refs/heads/main && kill -KILL "$(cat %s)"\nexit 0\n' "$WORK/sync.pid" >"$hook"
   chmod +x "$hook"
 }
 { timeout 60 bash -c 'echo $$ >sync.pid; exec weir -C game sync' >/dev/null; } 2>/dev/null
@@ -36,6 +38,6 @@ PYTHON
   echo "OK: libgit2 failed"
   exit 0
 }
-committed_paths=$(timeout 60 git -C game -c core.fsmonitor=false --git-dir="$(echo "$T"/.weir-*)" ls-tree -r --name-only HEAD | xargs)
+committed_paths=$(timeout 60 git -C game -c core.fsmonitor=false --git-dir="$(echo "$WORK"/.weir-*)" ls-tree -r --name-only HEAD | xargs)
 [ "$committed_paths" = "README notes.txt src/main.c" ] || report_wrong "libgit2 saw an empty index, and its commit has only: $committed_paths"
 echo "OK: the commit keeps the other files"

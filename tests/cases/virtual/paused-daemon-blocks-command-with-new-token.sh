@@ -5,14 +5,16 @@
 # Expected: `weir status` works or fails within seconds, as it does for a follower or for transfer between hosts.
 # Failure: it blocks for as long as the daemon is paused.
 # CONTROL=1 leaves out the token.
-. "$(dirname "$(realpath "$0")")/lib.sh"
-echo content >seed/file
-push_seed
+. "$(dirname "$0")/../lib.sh"
+cd "$WORK" || exit 2
+start_dev_cluster 1
+echo content >source/file
+commit_and_push_source
 git config --global weir.retryTimeout 5s
-timeout 60 weir clone --virtual "$URL" game >/dev/null || fail_setup clone
+timeout 60 weir clone --virtual "$REMOTE" game >/dev/null || fail_setup clone
 daemon_pid=$(get_daemon_pid)
 kill -STOP "$daemon_pid"
-[ -n "${CONTROL:-}" ] || export WEIR_TOKEN=token-of-the-next-job
+is_control || export WEIR_TOKEN=token-of-the-next-job
 timeout 45 weir -C game status >/dev/null
 exit_code=$?
 kill -CONT "$daemon_pid"

@@ -4,13 +4,14 @@
 # Expected: the file is listed as a local change, as with real files.
 # Failure: exit code 8 (damage), with the advice to remove the file and run `git restore`, which deletes the edit.
 # CONTROL=1 calls msync.
-helper_directory=$(realpath "$(dirname "$0")")
-source "$(dirname "$0")/lib.sh"
-echo 'hello world' >seed/file
-push_seed
-weir -q clone --virtual "$URL" game || fail_setup clone
+. "$(dirname "$0")/../lib.sh"
+cd "$WORK" || exit 2
+start_dev_cluster 1
+echo 'hello world' >source/file
+commit_and_push_source
+weir -q clone --virtual "$REMOTE" game || fail_setup clone
 git -C game status -s || fail_setup "git status"
-USES_MSYNC=${CONTROL:-} python3 "$helper_directory/map_and_store.py" game/file "$T/flag" >/dev/null &
+USES_MSYNC=${CONTROL/0/} python3 "$HELPERS/map_and_store.py" game/file "$WORK/flag" >/dev/null &
 mapper_pid=$!
 wait_until 10 test -e flag || fail_setup "no mapping"
 output=$(cd game && weir verify 2>&1)

@@ -1,0 +1,19 @@
+#!/bin/bash
+# Trigger: `git clone --reference WORKSPACE` borrows blobs from a workspace, in which `weir evict` then runs.
+# Expected: the clone stays intact, as it does under `git gc`, since refs still reach those blobs.
+# Failure: it lacks blobs, and has no promisor remote to fetch them from.
+# Control: `git gc --prune=now` in place of `weir evict`.
+. "$(dirname "$0")/../lib.sh"
+configure_git weir.retryTimeout=5s
+start_cluster 1 0
+for version in 1 2 3; do
+  head -c 200k /dev/urandom >art.psd
+  git add .
+  git commit -qm $version
+done
+git push -q $REMOTE main
+weir -q clone $REMOTE $WORK/workspace && weir -q -C $WORK/workspace hydrate --history || fail_setup "no workspace"
+git clone -q --reference $WORK/workspace $REMOTE $WORK/borrower && git -C $WORK/borrower fsck --full || fail_setup "no intact clone"
+if is_control; then git -C $WORK/workspace gc -q --prune=now; else weir -C $WORK/workspace evict; fi
+git -C $WORK/borrower fsck --full >$WORK/fsck.log 2>&1 && git -C $WORK/borrower checkout -q HEAD~2 || report_wrong "the clone is damaged: $(grep -m1 missing $WORK/fsck.log)"
+report_right "the clone is intact"
