@@ -10,8 +10,10 @@ install(FILES packaging/bash-completion/weir
 install(DIRECTORY packaging/systemd/user DESTINATION lib/systemd COMPONENT client)
 install(PROGRAMS scripts/import-repository TYPE BIN RENAME weir-import-repository COMPONENT client)
 # The layout is that of the source tree, so that the relative links of the pages hold.
-install(DIRECTORY docs journal TYPE DOC COMPONENT client)
+install(DIRECTORY docs TYPE DOC COMPONENT client)
 install(FILES README.md CHANGELOG.md TYPE DOC COMPONENT client)
+install(CODE "set(doc_directory ${CMAKE_INSTALL_DOCDIR})" COMPONENT client)
+install(SCRIPT cmake/replace_journal_links.cmake COMPONENT client)
 
 install(TARGETS weir-server COMPONENT server)
 install(FILES packaging/man/weir-server.8 DESTINATION ${CMAKE_INSTALL_MANDIR}/man8 COMPONENT server)

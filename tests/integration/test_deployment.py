@@ -48,6 +48,7 @@ def check_completion(prefix):
 def check_documentation(prefix):
     pages = list((prefix / "share" / "doc" / "weir").glob("**/*.md"))
     assert {"CHANGELOG.md", "operations.md"} <= {page.name for page in pages}
+    assert not any("journal" in page.parts for page in pages)
     assert list_broken_links(pages) == []
     assert "Usage:" in run_command([find_program("weir-import-repository")], check=False).stderr
 

@@ -22,9 +22,15 @@ def test_every_page_is_linked_from_an_index():
     assert set(PAGES) - linked_pages <= {PROJECT_ROOT / "README.md"}
 
 
+def list_case_names(text):
+    """Returns the names in the last cell of each table row."""
+    last_cells = re.findall(r"\| ((?:`[a-z0-9-]+`(?:, )?)+) \|$", text, re.MULTILINE)
+    return set(re.findall(r"[a-z0-9-]+", " ".join(last_cells)))
+
+
 def test_known_issues_name_the_cases_that_are_expected_to_fail():
-    section = (PROJECT_ROOT / "README.md").read_text().split("## Known issues")[1].split("\n## ")[0]
-    last_cells = re.findall(r"\| ((?:`[a-z0-9-]+`(?:, )?)+) \|$", section, re.MULTILINE)
-    listed_names = set(re.findall(r"[a-z0-9-]+", " ".join(last_cells)))
     scripts = PROJECT_ROOT.glob("tests/cases/*/*.sh")
-    assert listed_names == {path.stem for path in scripts if "\n# Known issue" in path.read_text()}
+    expected_names = {path.stem for path in scripts if "\n# Known issue" in path.read_text()}
+    assert list_case_names((PROJECT_ROOT / "docs/known-issues.md").read_text()) == expected_names
+    section = (PROJECT_ROOT / "README.md").read_text().split("## Known issues")[1].split("\n## ")[0]
+    assert set() < list_case_names(section) <= expected_names
