@@ -13,8 +13,7 @@ start_cluster 3 0
 commit_random_file first 1000
 base=$(git rev-parse main)
 git push -q $REMOTE main main:refs/heads/topic || fail_setup "the first push failed"
-wait_until 20 is_healthy
-sleep 1
+wait_for_replication
 stop_node voter3
 database=$WORK/voter3/etcd/member/snap/db
 applied_index=$(python3 $HELPERS/etcd_database.py get-index $database) || fail_setup "cannot read $database"

@@ -9,7 +9,8 @@ configure_git weir.retryTimeout=5s
 git config --global core.compression 0
 start_cluster 3 0 "retention = '20s'"
 commit_file a first
-git push -q $REMOTE main && sleep 1 && wait_until 30 is_healthy || fail_setup "no push"
+git push -q $REMOTE main || fail_setup "no push"
+wait_for_replication
 segment_directory=$(echo $WORK/voter1/repositories/*/segments)
 mv $segment_directory $segment_directory.offline
 list_segments() { find $WORK/voter2/repositories -name '*.segment' "$@"; }

@@ -20,7 +20,7 @@ if [ "${SMALL_DISK:-1}" = 1 ]; then
   mount -t tmpfs -o size=10M none "$WORK/voter2/repositories" || fail_setup "no mount"
 fi
 start_node voter2
-sleep 1
+wait_until 30 curl -sf "${URL[voter2]}/healthz" || fail_setup "voter2 does not answer"
 timeout 20 weir admin member add "${URL[voter2]}" >"$WORK/add.log" 2>&1 &
 is_control && wait $!
 remove_voter() {

@@ -20,5 +20,4 @@ is_stored() { weir admin status | grep -q '^Object store: on.* in 1 segments'; }
 wait_until 30 is_stored || fail_setup "no upload"
 is_control || echo throttle >$WORK/store/mode
 wait_until 20 grep -q 'is damaged or absent' $WORK/voter1.log || exit 0
-sleep 1
 report_wrong "an intact object was recorded as damaged: $(weir admin status | grep DAMAGED)"

@@ -26,6 +26,15 @@ is_healthy() { # [NODE_URL [NODE_COUNT]]: whether every member is ready and has 
 nodes = json.load(sys.stdin)["nodes"]
 sys.exit(sys.argv[1] not in ("", str(len(nodes))) or any(n["state"] != "ready" or n.get("missing_bytes") for n in nodes))' "${2:-}"
 }
+has_applied() { # SEQUENCE: whether every member has applied that log entry, and has every segment.
+  weir admin --json status | python3 -c 'import json, sys
+sys.exit(any(n.get("applied_sequence", 0) < int(sys.argv[1]) or n.get("missing_bytes") for n in json.load(sys.stdin)["nodes"]))' "$1"
+}
+wait_for_replication() { # Waits until every member has the earlier writes.
+  local sequence
+  sequence=$(weir admin --json status | python3 -c 'import json, sys; print(max(n.get("applied_sequence", 0) for n in json.load(sys.stdin)["nodes"]))')
+  wait_until 60 has_applied "$sequence" || fail_setup "a member has not applied entry $sequence"
+}
 get_leader() {
   weir admin --json status | python3 -c 'import json, sys
 print(next(n["name"] for n in json.load(sys.stdin)["nodes"] if n.get("is_leader")))'

@@ -11,7 +11,7 @@ mount_voter_disk
 start_cluster 3 0 "storage.reserved_space = '20MiB'" "storage.scrub_interval = '10s'"
 commit_random_file a 3000000
 git push -q $REMOTE main || fail_setup "the push failed"
-sleep 2
+wait_for_replication
 stop_node voter1
 segment_file=$(find $WORK/voter1 -name '*.segment' -size +2M)
 size=$(stat -c %s $segment_file)

@@ -10,7 +10,7 @@ mount_voter_disk
 start_cluster 3 0 "storage.reserved_space = '20MiB'"
 commit_random_file a 100
 git push -q $REMOTE main || fail_setup "the push failed"
-sleep 2
+wait_for_replication
 stop_node voter1
 log_file=$(ls $WORK/voter1/data/etcd/member/wal/*.wal)
 # The control damages the same block, but leaves it readable.

@@ -10,7 +10,7 @@ mount_voter_disk -N 2000
 start_cluster 3 0 "storage.reserved_space = '20MiB'"
 commit_random_file a 100
 git push -q $REMOTE main || fail_setup "the first push failed"
-sleep 1
+wait_for_replication
 mkdir $WORK/voter1/other
 ((CONTROL)) || for index in $(seq 2100); do touch $WORK/voter1/other/$index 2>/dev/null || break; done
 commit_random_file b 100

@@ -22,8 +22,7 @@ commit_large_history 45000000
 touch $WORK/is-slow
 [ $CONTROL = 1 ] || git push -q $VOTER import || fail_setup "large push"
 git push -q $VOTER v1.0 || fail_setup "push of the tag"
-sleep 6
-git ls-remote $EDGE | grep -q refs/tags/v1.0 || fail_setup "the edge does not list the tag"
+wait_until 30 git ls-remote --exit-code $EDGE refs/tags/v1.0 || fail_setup "the edge does not list the tag"
 git clone -q --depth 1 $VOTER ../from-voter && git -C ../from-voter describe >/dev/null || fail_setup "the voter's clone lacks the tag"
 git clone -q --depth 1 $EDGE ../from-edge || {
   echo "the edge refused the clone"

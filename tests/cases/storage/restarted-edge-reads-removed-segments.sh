@@ -15,7 +15,7 @@ commit_random_file old.bin 200000
 git push -q $REMOTE main || fail_setup "first push"
 blob=$(git rev-parse HEAD:old.bin) old_segment=$(list_segment_ids voter1 | head -1)
 git clone -q --filter=blob:none --no-checkout ${URL[edge1]}/game.git ../developer || fail_setup "clone"
-sleep 1
+wait_for_replication
 stop_node edge1
 
 if [ $CONTROL = 0 ]; then

@@ -12,7 +12,7 @@ EDGE=${URL[edge1]}/game.git
 commit_random_file readme 100
 git tag -a -m release v1.0
 git push -q $REMOTE main v1.0 || fail_setup "first push"
-sleep 1
+wait_for_replication
 git push -q $REMOTE :v1.0 || fail_setup "deletion of the tag"
 is_tag_expired() {
   rm -rf $WORK/probe

@@ -19,7 +19,8 @@ mkdir source/a && echo 1 >source/a/read && echo 2 >source/a/unread && commit_all
 git -C source push -q "$REMOTE" main || fail_setup push
 { weir -q clone --virtual "$REMOTE" workspace && cat workspace/a/read >/dev/null; } || fail_setup clone
 WEIR_TOKEN=$admin_token weir admin token revoke --identity ada >/dev/null || fail_setup revoke
-sleep 5
+is_token_refused() { ! git ls-remote "$REMOTE"; }
+wait_until 30 is_token_refused || fail_setup "the token still works"
 if [ "$CONTROL" = 0 ] && cat workspace/a/unread 2>/dev/null; then fail_setup "the read succeeded"; fi
 weir -q unmount workspace || fail_setup unmount
 stop_dev_cluster
