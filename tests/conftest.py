@@ -1,4 +1,4 @@
-"""The order of the tests, and the options --quick and --record-durations."""
+"""The order of the tests, and the options that docs/internals/testing.md describes."""
 
 from collections import defaultdict
 
@@ -39,6 +39,9 @@ class DurationRecorder:
 def pytest_addoption(parser: pytest.Parser) -> None:
     parser.addoption("--quick", action="store_true", help="run the shortest tests of each file")
     parser.addoption(
+        "--case-workers", type=int, default=0, help="how many of the workers run only cases"
+    )
+    parser.addoption(
         "--record-durations", action="store_true", help="update tests/runner/durations.json"
     )
 
@@ -56,6 +59,7 @@ def pytest_xdist_make_scheduler(config: pytest.Config, log: object) -> LongestFi
 def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Item]) -> None:
     if config.option.quick:
         worker_count = getattr(config, "workerinput", {}).get("workercount", 1)
+        worker_count = max(1, worker_count - config.option.case_workers)
         test_ids = [item.nodeid for item in items]
         budget_seconds = QUICK_SECONDS_PER_WORKER * worker_count
         selected_ids = select_quick_tests(test_ids, read_durations(), budget_seconds)

@@ -12,7 +12,7 @@ MAX_BATCH_SECONDS = 30.0
 UNRECORDED_SECONDS = 6.0
 # A fault run keeps several cores busy, and is long. These would otherwise all start together.
 FAULT_RUN_FILE = "tests/fault/test_faults.py"
-WORKERS_PER_FAULT_RUN = 5
+WORKERS_PER_FAULT_RUN = 4
 MAX_QUICK_TEST_SECONDS = 20.0
 
 # Seconds by pytest's test id, which is FILE::NAME.

@@ -15,7 +15,7 @@ def test_unrecorded_test_starts_between_the_long_and_the_short_ones():
     assert batches == [["b::long"], ["a::new"], ["a::short"]]
 
 
-def test_fault_runs_start_first_on_a_fifth_of_the_workers():
+def test_fault_runs_start_first_on_a_quarter_of_the_workers():
     long, short, shorter = (f"{FAULT_RUN_FILE}::{index}" for index in range(3))
     durations = {"a::1": 900.0, shorter: 90.0, long: 200.0, short: 100.0}
     assert plan_batches(durations, durations, 10) == [[long], [short, shorter], ["a::1"]]
