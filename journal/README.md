@@ -56,6 +56,7 @@ later one supersedes says so at its top.
 - [Small reads beside bulk transfers](small-reads.md)
 - [One connection for a small sync](one-connection.md)
 - [Who is served first in a storm](storm-order.md)
+- [Admit syncs, not requests](admission.md)
 - [The storm of 3,000 agents, against its targets](storm-3000.md)
 - [The studio's storm and 3,000 fresh clones](studio-storm.md)
 - [Where the full storm's time goes](storm-table.md)

@@ -78,7 +78,7 @@ void CurlTransfer::receive_header() {
         Clock::duration());
   }
   if (headers_.find("Content-Type") == kDelayedContentType) {
-    DelayedHeader header = DelayedHeader::read(*this, get_deadline_after(request_.stall_timeout));
+    DelayedHeader header = DelayedHeader::read(*this, request_.stall_timeout, request_.on_queued);
     status_ = header.status;
     headers_ = std::move(header.headers);
   }

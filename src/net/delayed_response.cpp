@@ -8,6 +8,7 @@ namespace {
 constexpr size_t kMaxHeaderBytes = 32 * kKibibyte;
 constexpr uint64_t kMaxStatus = 599;
 constexpr std::string_view kSeparator = ": ";
+constexpr std::string_view kPositionPrefix = "queued ";
 
 [[noreturn]] void throw_malformed() {
   throw Error(ErrorCode::unavailable, "the header of a delayed response is malformed or cut off");
@@ -28,6 +29,10 @@ std::string read_line(Source& source, size_t& remaining_bytes) {
 
 }  // namespace
 
+Bytes encode_delay_keepalive(size_t queue_position) {
+  return queue_position == 0 ? "\n" : fmt::format("{}{}\n", kPositionPrefix, queue_position);
+}
+
 Bytes DelayedHeader::encode() const {
   Bytes text = fmt::format("{}\n", status);
   for (const auto& [name, value] : headers) {
@@ -36,11 +41,23 @@ Bytes DelayedHeader::encode() const {
   return text + "\n";
 }
 
-DelayedHeader DelayedHeader::read(Source& body, Deadline deadline) {
+DelayedHeader DelayedHeader::read(Source& body, Milliseconds timeout,
+                                  const std::function<void(uint64_t)>& on_queued) {
+  Deadline deadline = get_deadline_after(timeout);
   size_t remaining_bytes = kMaxHeaderBytes;
   std::string line;
-  while ((line = read_line(body, remaining_bytes)).empty()) {
-    if (Clock::now() > deadline) {
+  while ((line = read_line(body, remaining_bytes)).empty() || line.starts_with(kPositionPrefix)) {
+    remaining_bytes = kMaxHeaderBytes;
+    if (!line.empty()) {
+      const std::optional<uint64_t> position = parse_unsigned(line.substr(kPositionPrefix.size()));
+      if (!position) {
+        throw_malformed();
+      }
+      deadline = get_deadline_after(timeout);
+      if (on_queued) {
+        on_queued(*position);
+      }
+    } else if (Clock::now() > deadline) {
       throw Error(ErrorCode::unavailable, "the server sent only keepalives until the timeout");
     }
   }

@@ -26,6 +26,11 @@ Bytes Request::read_body(uint64_t limit_bytes) {
   return read_all(body, limit_bytes, "the request body");
 }
 
+// NOLINTNEXTLINE(performance-unnecessary-value-param): an override stores it.
+std::function<void()> Response::suspend(Handler /*continuation*/) {
+  throw Error(ErrorCode::internal, "the handler suspended a response that does not allow it");
+}
+
 void Response::check_client_connected() const {
   if (!is_client_connected()) {
     throw Error(ErrorCode::unavailable, "the client has closed the connection");

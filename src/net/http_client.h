@@ -79,6 +79,8 @@ struct ClientRequest {
   Milliseconds liveness_check_interval{250};
   // Optional. Called, on the waiting thread, when bytes have moved, keepalives included.
   std::function<void()> on_progress;
+  // Optional. Called, on the waiting thread, with each position of net/delayed_response.h.
+  std::function<void(uint64_t)> on_queued;
   // libcurl sends a request again by itself if a reused connection closes with no response,
   // although the server may have executed it. If this is false, the call throws unavailable
   // instead.

@@ -7,7 +7,13 @@ namespace weir::net {
 // In a refusal as overloaded: the queue has recently admitted other requests, so a client that
 // keeps retrying will be served. An error response keeps this field of the handler's headers.
 inline constexpr std::string_view kQueueAdvancingHeader = "Weir-Queue-Advancing";
-// In a repeated request: the milliseconds since a node first refused it as overloaded.
-inline constexpr std::string_view kRefusalAgeHeader = "Weir-Refusal-Age-Ms";
+// In a response: the number of bulk requests and TLS handshakes that wait on the node, if any do.
+inline constexpr std::string_view kQueueLengthHeader = "Weir-Queue-Length";
+// In a request: the milliseconds since its sync began, by which a node orders its queues. Release
+// 0.5.0 sends it only in a repetition, and counts from the first refusal.
+inline constexpr std::string_view kSyncAgeHeader = "Weir-Refusal-Age-Ms";
+// In a request: that start on the client's wall clock, in microseconds since 1970. Unlike the age,
+// it is equal in all requests of a sync, so every node orders the syncs of a storm alike.
+inline constexpr std::string_view kSyncStartHeader = "Weir-Sync-Start";
 
 }  // namespace weir::net

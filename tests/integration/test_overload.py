@@ -6,6 +6,7 @@ import http.client
 import os
 import resource
 import socket
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -231,6 +232,41 @@ def test_plan_of_a_shallow_fetch_waits_for_a_bulk_slot(
     assert parent not in queued_boundary and parent in shallow_file.read_text()
 
 
+def test_queued_syncs_hold_no_thread_and_learn_their_positions(start_cluster, open_connections):
+    limits = [f"admission.bulk.max_{name}=1" for name in ("running", "admitted", "queued")]
+    cluster = start_cluster(voters=1, settings=limits)
+    node, url = cluster.nodes[0], cluster.get_url(cluster.create_repository())
+    objects = push_change(url, MAIN, os.urandom(30 * MIB))
+    tree_id = next(item.id for item in objects if item.type == "tree")
+    # A checkout request: its header, the target tree, no base, no profile, and no deltas.
+    body = b"\x01\x01" + bytes.fromhex(tree_id) + bytes(3)
+    assert send_request("POST", f"{url}/weir/v1/checkout-plan", body).status == 200
+    wait_until(lambda: not node.get_metric("weir_admitted_requests"), "the queue has advanced")
+    _, (clone,) = start_slow_clones(node, url, open_connections, 1, "anonymous")
+    wait_until(lambda: node.get_metric("weir_admitted_requests"), "a clone is admitted")
+    start_microseconds = time.time_ns() // 1000
+    connections = []
+    for position in (3, 2, 1):
+        headers = {
+            "Weir-Accept-Delay": 2,
+            "Weir-Refusal-Age-Ms": 0,
+            "Weir-Sync-Start": start_microseconds + 1_000_000 * position,
+        }
+        request = encode_request(f"{url}/weir/v1/checkout-plan", body, headers)
+        connections[:0] = open_connections(node, 1, request)
+    responses = list(map(read_response, connections))
+    for position, response in enumerate(responses, 1):
+        while (line := response.readline()) != b"queued %d\n" % position:
+            assert line == b"\n" or line.startswith(b"queued "), line
+    assert node.get_metric("weir_http_suspended_requests") == 3
+
+    clone.close()
+    for response in responses:
+        lines = response.read().split(b"\n")
+        assert next(line for line in lines if line.isdigit()) == b"200"
+    assert node.get_metric("weir_refused_requests_total") == 0
+
+
 def test_one_identity_cannot_take_every_slot(start_cluster, git, tmp_path, open_connections):
     cluster = start_cluster(voters=1, settings=["admission.bulk.max_admitted=4"])
     node, url = cluster.nodes[0], cluster.get_url(cluster.create_repository())
@@ -257,11 +293,13 @@ def test_thousands_of_watchers_of_one_identity_leave_room_for_others(
 ):
     node, url, source, workspace = start_node(start_cluster, git, tmp_path)
     from_the_start = b"\x08\x00"  # A WatchRequest with position 0.
-    # A response ends after 5 to 10 s, so each watcher asks again, as `weir watch` does.
-    open_connections(node, 3000, 30 * encode_request(f"{url}/weir/v1/watch", from_the_start))
+    open_connections(node, 3000, encode_request(f"{url}/weir/v1/watch", from_the_start))
     wait_until(
         lambda: node.get_metric("weir_admitted_requests", **{"class": "watch"}) == 3000,
         "all watchers are admitted at once",
     )
     check_service(node, git, source, workspace, MIB)
+    wait_until(
+        lambda: node.get_metric("weir_http_suspended_requests") == 3000, "no watcher has a thread"
+    )
     assert node.get_metric("weir_refused_requests_total") == 0

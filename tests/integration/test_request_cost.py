@@ -45,6 +45,9 @@ def push_objects(url, updates, objects):
 
 @pytest.mark.parametrize("ref_count", [1, 1100])
 def test_push_wakes_only_the_watchers_of_its_refs(cluster, url, ref_count):
+    def count_wakeups():
+        return cluster.nodes[0].get_metric("weir_watcher_wakeups_total")
+
     watcher_count = 200
     tip = push_change(url, MAIN, b"first")[0].id
     # A WatchRequest with position 0 and one pattern.
@@ -57,9 +60,12 @@ def test_push_wakes_only_the_watchers_of_its_refs(cluster, url, ref_count):
             names = [f"refs/heads/topic/{index}/{number}" for number in range(ref_count)]
             push_objects(url, [(ZERO_ID, tip, name) for name in names], [])
             time.sleep(0.06)
-        wakeup_count = cluster.nodes[0].get_metric("weir_watcher_wakeups_total")
-    heartbeat_count = int(time.monotonic() - start_time)
-    assert 0 < wakeup_count <= watcher_count * (heartbeat_count + 1)
+        wakeup_count = count_wakeups()
+        # A watcher's token is checked at most once in 5 s. It may also miss a pass at its start.
+        check_count = int((time.monotonic() - start_time) / 5)
+        assert wakeup_count <= watcher_count * (check_count + 1)
+        push_change(url, MAIN, b"second", tip)
+        wait_until(lambda: count_wakeups() >= watcher_count, "a push to their ref wakes them")
 
 
 def send_lock_request(url, owner, suffix, body):

@@ -11,6 +11,10 @@ namespace weir::cli {
 namespace {
 
 constexpr Milliseconds kRedrawInterval{100};
+// A node repeats a position each second.
+constexpr std::chrono::seconds kQueuePositionLifetime{2};
+constexpr std::chrono::seconds kFirstQueueWarningDelay{10};
+constexpr std::chrono::seconds kQueueWarningInterval{30};
 constexpr uint64_t kBarWidth = 24;
 // The bars are drawn with line wrapping off, so each takes one row on a terminal of any width.
 constexpr std::string_view kDisableWrapping = "\x1b[?7l";
@@ -66,6 +70,20 @@ void ProgressBars::finish_phase(std::string_view name) {
   phase_seconds_[std::string(name)] += get_seconds_since(std::exchange(phase_start_, Clock::now()));
 }
 
+void ProgressBars::report_queue_position(uint64_t position) {
+  const Clock::time_point now = Clock::now();
+  std::unique_lock lock(mutex_);
+  if (now >= std::exchange(queue_position_expiry_, now + kQueuePositionLifetime)) {
+    queue_warning_time_ = std::max(queue_warning_time_, now + kFirstQueueWarningDelay);
+  }
+  queue_position_ = position;
+  if (!draws_bars_ && now >= queue_warning_time_) {
+    queue_warning_time_ = now + kQueueWarningInterval;
+    lock.unlock();
+    warn(fmt::format("the server is busy; waiting at position {} of its queue", position));
+  }
+}
+
 void ProgressBars::warn(std::string_view message) {
   draw(fmt::format("weir: warning: {}\n", message));
 }
@@ -73,6 +91,7 @@ void ProgressBars::warn(std::string_view message) {
 void ProgressBars::finish() {
   if (redraw_task_) {
     redraw_task_.reset();
+    queue_position_expiry_ = {};
     draw("");
   }
 }
@@ -97,6 +116,11 @@ void ProgressBars::draw(std::string_view text) {
       output += bar->format_line();
       ++drawn_line_count_;
     }
+  }
+  if (draws_bars_ && Clock::now() < queue_position_expiry_) {
+    output += fmt::format("{}Queued   at position {}{}\n", kDisableWrapping, queue_position_,
+                          kEnableWrapping);
+    ++drawn_line_count_;
   }
   std::fwrite(output.data(), 1, output.size(), stderr);
 }

@@ -25,6 +25,8 @@ class ProgressBars final : public client::Progress {
   void add_expected_files(uint64_t file_count) override;
   void add_finished_files(uint64_t file_count, uint64_t byte_count) override;
   void finish_phase(std::string_view name) override;
+  // Without bars, a long wait prints a warning now and then.
+  void report_queue_position(uint64_t position) override;
   void warn(std::string_view message) override;
 
   // The wall time of each finished phase.
@@ -56,8 +58,11 @@ class ProgressBars final : public client::Progress {
   const bool draws_bars_;
   Clock::time_point phase_start_ = Clock::now();
   std::map<std::string, double> phase_seconds_;
-  std::mutex mutex_;
-  size_t drawn_line_count_ = 0;  // Guarded by `mutex_`.
+  std::mutex mutex_;  // Guards the four fields below.
+  size_t drawn_line_count_ = 0;
+  uint64_t queue_position_ = 0;
+  Deadline queue_position_expiry_;
+  Deadline queue_warning_time_;
   std::optional<PeriodicTask> redraw_task_;
 };
 

@@ -44,6 +44,9 @@ class TaskCoordinator final : public Progress {
     progress_.add_finished_files(file_count, byte_count);
   }
   void finish_phase(std::string_view name) override { progress_.finish_phase(name); }
+  void report_queue_position(uint64_t position) override {
+    progress_.report_queue_position(position);
+  }
   void warn(std::string_view message) override { progress_.warn(message); }
 
   // Throws the exception of the task that fails first.

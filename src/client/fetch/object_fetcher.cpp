@@ -373,6 +373,7 @@ RemoteOptions load_workspace_remote_options(const LocalRepository& repository) {
 FetchContext create_fetch_context(const LocalRepository& repository, RemoteOptions options,
                                   Progress& progress, StoreUse store_use) {
   const std::string url = repository.get_remote_url();
+  options.on_queued = std::bind_front(&Progress::report_queue_position, &progress);
   const Remote remote(url, std::move(options));
   return {.remote = remote,
           .host_store = HostStore::open(repository.get_config(), url, store_use),

@@ -142,7 +142,8 @@ std::shared_ptr<const MappedFile> ChunkCollector::download_absent(std::span<Slot
   const Bytes body = list.encode();
   const RemoteRequest request{.endpoint = std::string(wire::kChunksEndpoint),
                               .body = body,
-                              .affinity = compute_checksum(body)};
+                              .affinity = compute_checksum(body),
+                              .is_bulk = true};
   std::shared_ptr<const MappedFile> piece_file;
   const auto accept = [&](const PieceView& piece) {
     piece_file = piece.file;

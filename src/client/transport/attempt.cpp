@@ -38,6 +38,18 @@ ResponseKind get_response_kind(const RemoteRequest& request) {
 
 }  // namespace
 
+Remote::Attempt::~Attempt() {
+  response_.reset();  // The next request may use its connection.
+  release_bulk_slot();
+  remote_.nodes.release(node_);
+}
+
+void Remote::Attempt::release_bulk_slot() {
+  if (std::exchange(has_bulk_slot_, false)) {
+    remote_.nodes.release_bulk(node_);
+  }
+}
+
 void Remote::Attempt::set_delay_callback(Milliseconds delay, std::function<void()> callback) {
   callback_delay_ = delay;
   delay_callback_ = std::move(callback);
@@ -64,9 +76,10 @@ void Remote::Attempt::open(const RemoteRequest& request, Milliseconds stall_time
     };
   }
   request_.on_progress = [this] { last_activity_time_ = Clock::now(); };
+  request_.on_queued = [this](uint64_t position) { record_queue_position(position); };
   request_.is_idempotent = !request.is_write;
   request_.on_send = [this] { may_have_effect_ = true; };
-  request_.headers.set(net::kAcceptDelayHeader, "1");
+  request_.headers.set(net::kAcceptDelayHeader, net::kAcceptPositionsValue);
   if (request.body) {
     request_.headers.set("Content-Type",
                          request.is_git_service
@@ -79,10 +92,11 @@ void Remote::Attempt::open(const RemoteRequest& request, Milliseconds stall_time
   if (request.affinity) {
     request_.headers.set(wire::kAffinityHeader, std::to_string(*request.affinity));
   }
-  if (refusal_time_) {
-    const auto age = std::chrono::ceil<Milliseconds>(Clock::now() - *refusal_time_);
-    request_.headers.set(net::kRefusalAgeHeader, std::to_string(age.count()));
-  }
+  const auto age = std::chrono::floor<Milliseconds>(Clock::now() - sync_start_.time);
+  request_.headers.set(net::kSyncAgeHeader, std::to_string(age.count()));
+  const auto start_time = std::chrono::floor<std::chrono::microseconds>(sync_start_.wall_time);
+  request_.headers.set(net::kSyncStartHeader,
+                       std::to_string(start_time.time_since_epoch().count()));
   if (request.needs_idle_node || remote_.options.needs_idle_node) {
     request_.headers.set(wire::kIfIdleHeader, "1");
   }
@@ -95,7 +109,7 @@ void Remote::Attempt::open(const RemoteRequest& request, Milliseconds stall_time
     response_ = remote_.http.open(request_);
   } catch (const Error&) {
     // Only a node that accepted the connection can stall it.
-    is_reachable_ = Clock::now() - start_time_ >= stall_timeout;
+    is_reachable_ |= Clock::now() - start_time_ >= stall_timeout;
     throw;
   }
   is_reachable_ = true;
@@ -109,6 +123,10 @@ void Remote::Attempt::open(const RemoteRequest& request, Milliseconds stall_time
   if (response_->get_headers().find(wire::kBusyHeader)) {
     is_node_busy_ = true;
     remote_.nodes.mark_busy(node_);
+  }
+  if (response_->get_status() / 100 == 2) {
+    const auto length = response_->get_headers().find(net::kQueueLengthHeader);
+    remote_.nodes.record_queue_length(node_, parse_unsigned(length.value_or("")).value_or(0));
   }
 
   check_history(request);
@@ -191,6 +209,17 @@ size_t Remote::Attempt::record_progress(size_t received_bytes) {
   last_progress_time_ = Clock::now();
   run_delay_callback_if_due();
   return received_bytes;
+}
+
+void Remote::Attempt::record_queue_position(uint64_t position) {
+  is_reachable_ = true;
+  is_node_busy_ = true;
+  remote_.last_response_time = Clock::now();
+  remote_.nodes.mark_busy(node_);
+  remote_.nodes.record_queue_length(node_, position);
+  if (remote_.options.on_queued) {
+    remote_.options.on_queued(position);
+  }
 }
 
 void Remote::Attempt::run_delay_callback_if_due() {

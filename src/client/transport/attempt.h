@@ -17,7 +17,7 @@ class Remote::Attempt final : public Source {
         redirect_token_(std::move(redirect_token)),
         connect_timeout_(connect_timeout) {}
   Attempt(Attempt&&) = delete;
-  ~Attempt() override { remote_.nodes.release(node_); }
+  ~Attempt() override;
 
   // `callback` runs once, inside open() or a read, soon after the attempt has lasted `delay`.
   void set_delay_callback(Milliseconds delay, std::function<void()> callback);
@@ -26,8 +26,15 @@ class Remote::Attempt final : public Source {
   void set_remaining_retry_time(Milliseconds time) { remaining_retry_time_ = time; }
   Milliseconds get_remaining_retry_time() const { return remaining_retry_time_; }
 
-  // When a node first refused the request as overloaded. The request keeps its age from then on.
-  void set_refusal_time(std::optional<Clock::time_point> time) { refusal_time_ = time; }
+  // The start of the sync that the request belongs to, by which a node orders its queues.
+  void set_sync_start(const SyncStart& start) { sync_start_ = start; }
+  const SyncStart& get_sync_start() const { return sync_start_; }
+
+  // Set `has_slot` if the node is from NodeSet::acquire_bulk(). The attempt then releases that
+  // slot.
+  void set_bulk_slot(bool has_slot) { has_bulk_slot_ = has_slot; }
+  // Lets the next bulk request start while the caller processes this one's response.
+  void release_bulk_slot();
 
   // Sends the request and waits for the response header. Throws the node's error, if any.
   void open(const RemoteRequest& request, Milliseconds stall_timeout);
@@ -68,6 +75,7 @@ class Remote::Attempt final : public Source {
   void check_history(const RemoteRequest& request);
   // Returns its argument.
   size_t record_progress(size_t received_bytes);
+  void record_queue_position(uint64_t position);
   void run_delay_callback_if_due();
 
   State& remote_;
@@ -90,7 +98,8 @@ class Remote::Attempt final : public Source {
   bool is_refused_ = false;
   bool may_have_effect_ = false;
   bool is_queue_advancing_ = false;
-  std::optional<Clock::time_point> refusal_time_;
+  bool has_bulk_slot_ = false;
+  SyncStart sync_start_;
   bool has_other_history_ = false;
   std::optional<std::string> redirect_url_;
 };

@@ -40,6 +40,7 @@ void Remote::Hedge::run(const std::stop_token& stop_token) {
       primary_.cancel();
       return;
     }
+    refusal_time_ = Clock::now();
     if (!sleep_unless_stopped(stop_token, kPollInterval)) {
       return;
     }
@@ -57,6 +58,7 @@ bool Remote::Hedge::wait_until_due(const std::stop_token& stop_token) {
          .is_slice = is_spread_,
          .is_node_busy = primary_.is_node_busy(),
          .last_activity_time = primary_.get_last_activity_time(),
+         .refusal_time = refusal_time_,
          .is_first_contact = remote_.last_response_time.load() == Clock::time_point::min()});
     if (Clock::now() >= due_time) {
       // Leaving a node that is known to be failing adds no load to a busy cluster.
@@ -80,6 +82,7 @@ void Remote::Hedge::ask_other_nodes(const std::stop_token& stop_token) {
                                                    ? nodes.acquire_idle(affinity, excluded_nodes_)
                                                    : nodes.acquire(affinity, excluded_nodes_)) {
     Attempt attempt(remote_, *node, primary_.get_redirect_token(), kStallTimeout);
+    attempt.set_sync_start(primary_.get_sync_start());
     try {
       answer_ = download_from(attempt, stop_token);
       nodes.move_to_front(*node);

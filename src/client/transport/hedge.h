@@ -36,6 +36,7 @@ class Remote::Hedge {
   Attempt& primary_;
   const bool is_spread_;
   std::vector<NodeIndex> excluded_nodes_;  // The primary's, and those that failed.
+  std::optional<Clock::time_point> refusal_time_;
   std::optional<Answer> answer_;
   std::jthread thread_;
 };

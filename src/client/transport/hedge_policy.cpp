@@ -19,6 +19,10 @@ constexpr Milliseconds kRefusedHedgeInterval{250};
 
 Deadline HedgePolicy::get_due_time(const RequestState& request) const {
   const std::scoped_lock lock(mutex_);
+  if (request.is_node_busy && request.refusal_time) {
+    return std::min(request.last_activity_time + kMaxInactivity,
+                    *request.refusal_time + (*request.refusal_time - request.start_time) / 4);
+  }
   if (request.is_node_busy && !request.is_slice) {
     return std::min(request.last_activity_time + kMaxInactivity,
                     request.last_progress_time + kMaxQueuedTime);

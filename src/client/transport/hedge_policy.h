@@ -22,13 +22,16 @@ class HedgePolicy {
     bool is_slice = false;
     bool is_node_busy = false;
     Clock::time_point last_activity_time;  // Keepalives count.
-    bool is_first_contact = false;         // No node has answered this client yet.
+    // The last time at which no idle node took its hedge.
+    std::optional<Clock::time_point> refusal_time;
+    bool is_first_contact = false;  // No node has answered this client yet.
   };
 
   // When a request should be hedged: after a silence, or, for a slice, once it has taken several
   // times as long as this client's recent slices. A slice on a busy node is due almost at once.
   // Any other request keeps its position in a busy node's queue for longer, since another
-  // connection costs a TLS handshake.
+  // connection costs a TLS handshake. After a refusal, a request that still gets keepalives waits
+  // a quarter of its age, so a long wait causes few refusals.
   Deadline get_due_time(const RequestState& request) const;
 
   void record_slice(Clock::duration duration);

@@ -12,6 +12,8 @@ namespace {
 // A node takes requests by affinity until it has twice the mean in flight, plus this many.
 constexpr size_t kInFlightSlack = 2;
 constexpr Milliseconds kBusyPeriod = std::chrono::seconds(5);
+// While every node has a queue, a client waits at this many. A faster node then serves more of it.
+constexpr size_t kMaxQueueCount = 3;
 
 }  // namespace
 
@@ -86,6 +88,54 @@ std::optional<NodeIndex> NodeSet::acquire(std::optional<uint64_t> affinity,
   return node;
 }
 
+std::optional<NodeIndex> NodeSet::acquire_bulk(std::optional<uint64_t> affinity,
+                                               const std::vector<NodeIndex>& excluded,
+                                               const std::stop_token& stop_token) {
+  std::unique_lock lock(mutex_);
+  std::vector<NodeIndex> candidates;
+  const auto has_choice = [&] {
+    const std::vector<NodeIndex> best_nodes = list_best_nodes(excluded);
+    candidates = list_bulk_nodes(best_nodes);
+    return best_nodes.empty() || !candidates.empty();
+  };
+  if (!bulk_capacity_changed_.wait(lock, stop_token, has_choice)) {
+    candidates = list_best_nodes(excluded);
+  }
+  if (candidates.empty()) {
+    return std::nullopt;
+  }
+  const NodeIndex node = affinity ? select_by_affinity(*affinity, candidates) : candidates.front();
+  ++nodes_[node].in_flight_count;
+  ++nodes_[node].bulk_count;
+  return node;
+}
+
+void NodeSet::release_bulk(NodeIndex node) {
+  const std::scoped_lock lock(mutex_);
+  --nodes_[node].bulk_count;
+  bulk_capacity_changed_.notify_all();
+}
+
+void NodeSet::record_queue_length(NodeIndex node, size_t length) {
+  const std::scoped_lock lock(mutex_);
+  size_t& limit = nodes_[node].bulk_limit;
+  if (length > nodes_[node].bulk_count) {
+    limit = 1;
+    for (Node& other : nodes_) {
+      other.bulk_limit = other.bulk_limit == SIZE_MAX ? 1 : other.bulk_limit;
+    }
+  } else if (length == 0 && limit != SIZE_MAX) {
+    ++limit;
+    bulk_capacity_changed_.notify_all();
+  }
+}
+
+void NodeSet::remove_bulk_limit(NodeIndex node) {
+  const std::scoped_lock lock(mutex_);
+  nodes_[node].bulk_limit = SIZE_MAX;
+  bulk_capacity_changed_.notify_all();
+}
+
 std::optional<NodeIndex> NodeSet::acquire_owner(uint64_t affinity,
                                                 const std::vector<NodeIndex>& excluded) {
   const std::scoped_lock lock(mutex_);
@@ -109,7 +159,8 @@ std::optional<NodeIndex> NodeSet::acquire_idle(std::optional<uint64_t> affinity,
         nodes_, [&](const Node& node) { return !node.is_far && node.busy_until > now; });
     for (NodeIndex index = 0; index < nodes_.size(); ++index) {
       const Node& node = nodes_[index];
-      if (std::max(node.busy_until, node.unhealthy_until) > now || (node.is_far && is_site_busy)) {
+      if (std::max(node.busy_until, node.unhealthy_until) > now ||
+          node.bulk_count >= node.bulk_limit || (node.is_far && is_site_busy)) {
         excluded.push_back(index);
       }
     }
@@ -173,6 +224,20 @@ std::vector<NodeIndex> NodeSet::list_best_nodes(const std::vector<NodeIndex>& ex
     best_nodes.push_back(index);
   }
   return best_nodes;
+}
+
+std::vector<NodeIndex> NodeSet::list_bulk_nodes(const std::vector<NodeIndex>& candidates) const {
+  size_t queue_count = 0;
+  std::vector<NodeIndex> free_nodes;
+  for (const NodeIndex index : candidates) {
+    const Node& node = nodes_[index];
+    queue_count += node.bulk_limit == 1 ? 1 : 0;
+    if (node.bulk_count < node.bulk_limit &&
+        (node.bulk_limit > 1 || queue_count <= kMaxQueueCount)) {
+      free_nodes.push_back(index);
+    }
+  }
+  return free_nodes;
 }
 
 NodeIndex NodeSet::select_by_affinity(uint64_t affinity,

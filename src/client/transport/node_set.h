@@ -2,6 +2,7 @@
 
 #pragma once
 
+#include <condition_variable>
 #include <mutex>
 #include <optional>
 #include <string>
@@ -17,7 +18,10 @@ using NodeIndex = size_t;
 // Nodes rank by health, then by distance. Among the best, a request goes to the first in this
 // client's order, so that it reuses one connection. A request with an affinity goes to the
 // node that rendezvous hashing gives it, unless that node has more than its share of this client's
-// requests in flight: a slow node collects them, so work moves to idle nodes. Thread-safe.
+// requests in flight: a slow node collects them, so work moves to idle nodes.
+//
+// Once a node reports a queue, more connections gain nothing and cost it handshakes. Bulk requests
+// are then limited for each node, and go to whichever of a few nodes answers first. Thread-safe.
 class NodeSet {
  public:
   // Adds the URLs that are new or retired.
@@ -42,11 +46,23 @@ class NodeSet {
                                    const std::vector<NodeIndex>& excluded);
   // Like acquire(), whatever this client's load, so that clients with the same view agree.
   std::optional<NodeIndex> acquire_owner(uint64_t affinity, const std::vector<NodeIndex>& excluded);
-  // Like acquire(), among the healthy nodes that are not marked busy. While a near node is so
-  // marked it returns no far one: the wide-area link is no spare capacity.
+  // Like acquire(), among the healthy nodes that are neither marked busy nor at their limit.
+  // While a near node is marked it returns no far one: the wide-area link is no spare capacity.
   std::optional<NodeIndex> acquire_idle(std::optional<uint64_t> affinity,
                                         std::vector<NodeIndex> excluded);
+  // Like acquire(), for a request that a saturated node would queue. It waits while each node that
+  // it may use is at its limit, unless a stop is requested. Call release_bulk() before release().
+  std::optional<NodeIndex> acquire_bulk(std::optional<uint64_t> affinity,
+                                        const std::vector<NodeIndex>& excluded,
+                                        const std::stop_token& stop_token);
+  void release_bulk(NodeIndex node);
   void release(NodeIndex node);
+
+  // `length` requests wait on `node`. If those cannot all be this client's, its limit falls to one,
+  // as does that of each node that has none yet. If none wait, its limit grows by one.
+  void record_queue_length(NodeIndex node, size_t length);
+  // A node that has failed reports nothing, and a limit would only delay the retries.
+  void remove_bulk_limit(NodeIndex node);
 
   // The mark lasts a few seconds, and does not change a node's rank.
   void mark_busy(NodeIndex node);
@@ -64,6 +80,8 @@ class NodeSet {
     bool is_far = false;
     bool is_retired = false;
     size_t in_flight_count = 0;
+    size_t bulk_count = 0;  // Of those in flight.
+    size_t bulk_limit = SIZE_MAX;
     Deadline unhealthy_until;
     Deadline busy_until;
   };
@@ -71,7 +89,11 @@ class NodeSet {
   std::vector<NodeIndex> list_best_nodes(const std::vector<NodeIndex>& excluded) const;
   NodeIndex select_by_affinity(uint64_t affinity, const std::vector<NodeIndex>& candidates) const;
 
+  // Returns those of `candidates` that may get another bulk request.
+  std::vector<NodeIndex> list_bulk_nodes(const std::vector<NodeIndex>& candidates) const;
+
   mutable std::mutex mutex_;
+  std::condition_variable_any bulk_capacity_changed_;
   std::vector<Node> nodes_;
   std::vector<NodeIndex> order_;
 };

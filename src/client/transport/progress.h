@@ -33,6 +33,8 @@ class Progress : public TransferProgress {
   virtual void add_finished_files(uint64_t /*file_count*/, uint64_t /*byte_count*/) {}
   // Ends the phase `name`, which began when the previous one ended. Called from one thread only.
   virtual void finish_phase(std::string_view /*name*/) {}
+  // Called about once a second for each request that waits in a node's queue.
+  virtual void report_queue_position(uint64_t /*position*/) {}
   // Reports something that the user should know and that does not fail the command.
   virtual void warn(std::string_view /*message*/) {}
 };

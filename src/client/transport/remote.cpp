@@ -53,8 +53,18 @@ std::vector<NodeIndex> list_excluded_nodes(const NodeSet& nodes, const RemoteReq
 
 }  // namespace
 
+// What distinguishes a download from a stream.
+struct Remote::DownloadState {
+  TransferTurn& turn;
+  SyncStart sync_start;
+  bool is_bulk = false;
+};
+
 void Remote::State::mark_failed(NodeIndex node, ErrorCode code) {
   nodes.mark_unhealthy(node, code == ErrorCode::overloaded ? kOverloadedPenalty : kFailurePenalty);
+  if (code != ErrorCode::overloaded) {
+    nodes.remove_bulk_limit(node);
+  }
 }
 
 void Remote::State::record_round_trip_time(Clock::duration time) {
@@ -122,12 +132,13 @@ Remote Remote::for_transfer(bool is_small) const {
       state_->nodes.has_busy_node() ? kMaxBusyNearRoundTripTime : kMaxNearRoundTripTime;
   const bool is_serial = is_small && get_round_trip_time() <= max_time;
   Remote copy = *this;
-  copy.queue_ = std::make_shared<TransferQueue>(is_serial);
+  copy.queue_ = is_serial ? std::make_shared<TransferQueue>() : nullptr;
+  copy.is_large_transfer_ = !is_small;
   return copy;
 }
 
 bool Remote::uses_one_connection() const {
-  return queue_ && queue_->is_always_serial();
+  return queue_ != nullptr;
 }
 
 void Remote::check_not_cancelled() const {
@@ -182,6 +193,9 @@ void Remote::download(const RemoteRequest& request, Bytes& buffer,
     first_request.emplace(request).headers.set(wire::kIfCurrentHeader, "1");
   }
   TransferTurn turn(queue_.get());
+  const DownloadState download{turn, state_->sync_timer.begin_download({}),
+                               request.is_bulk || is_large_transfer_};
+  const absl::Cleanup end_download = [&] { state_->sync_timer.end_download(Clock::now()); };
   const auto receive = [&](Attempt& attempt) {
     const std::optional<RemoteRequest> conditional = std::exchange(first_request, std::nullopt);
     receive_hedged(conditional ? *conditional : request, attempt,
@@ -190,10 +204,11 @@ void Remote::download(const RemoteRequest& request, Bytes& buffer,
       state_->hedge_policy.record_slice(Clock::now() - attempt.get_start_time());
     }
     turn.release();
+    attempt.release_bulk_slot();
     accept(buffer);
   };
   try {
-    run_with_retries(request, receive, turn);
+    run_with_retries(request, receive, download);
   } catch (const Error& error) {
     if (is_outage(error.get_code())) {
       turn.record_outage(error);
@@ -290,23 +305,24 @@ void Remote::avoid_preferred_node() {
 
 void Remote::run_with_retries(const RemoteRequest& request, absl::FunctionRef<void(Attempt&)> run) {
   TransferTurn turn;
-  run_with_retries(request, run, turn);
+  run_with_retries(request, run, {turn});
 }
 
 void Remote::run_with_retries(const RemoteRequest& request, absl::FunctionRef<void(Attempt&)> run,
-                              TransferTurn& turn) {
+                              const DownloadState& download) {
+  TransferTurn& turn = download.turn;
   RetryPolicy policy = create_retry_policy();
   int redirect_count = 0;
-  std::optional<Clock::time_point> refusal_time;
   const Clock::time_point start_time = Clock::now() - spent_retry_time_;
   bool has_other_choice = state_->nodes.get_count() > 1 && !request.needs_owner;
   while (true) {
-    if (turn.acquire_if_serial()) {
+    if (turn.acquire()) {
       policy = create_retry_policy();  // The wait for the first turn does not count as retrying.
     }
     check_not_cancelled();
     const std::stop_token redirect_token = state_->get_redirect_token();
-    const std::optional<NodeIndex> node = acquire_node(request, policy, turn.is_held());
+    const std::optional<NodeIndex> node =
+        acquire_node(request, policy, turn.is_held(), download.is_bulk);
     if (!node) {
       sleep_unless_stopped(stop_token_, std::min<Clock::duration>(policy.finish_round(),
                                                                   request.deadline - Clock::now()));
@@ -319,6 +335,9 @@ void Remote::run_with_retries(const RemoteRequest& request, absl::FunctionRef<vo
     const bool was_silent =
         !request.is_write && std::ranges::count(state_->list_silent_nodes(start_time), *node) > 0;
     if (was_silent && remaining_time <= Milliseconds(0)) {
+      if (download.is_bulk) {
+        state_->nodes.release_bulk(*node);
+      }
       state_->nodes.release(*node);
       policy.record_failure(
           *node,
@@ -334,7 +353,8 @@ void Remote::run_with_retries(const RemoteRequest& request, absl::FunctionRef<vo
     Attempt attempt(*state_, *node, redirect_token,
                     was_silent ? std::min(connect_timeout, max_timeout) : connect_timeout);
     attempt.set_remaining_retry_time(max_timeout);
-    attempt.set_refusal_time(refusal_time);
+    attempt.set_sync_start(download.sync_start);
+    attempt.set_bulk_slot(download.is_bulk);
     const std::stop_callback cancellation(stop_token_, [&] { attempt.cancel(); });
     try {
       run(attempt);
@@ -355,9 +375,8 @@ void Remote::run_with_retries(const RemoteRequest& request, absl::FunctionRef<vo
         continue;
       }
       state_->mark_failed(*node, error.get_code());
-      if (error.get_code() == ErrorCode::overloaded) {
-        turn.record_refusal();
-        refusal_time = refusal_time.value_or(Clock::now());
+      if (error.get_code() == ErrorCode::overloaded && download.is_bulk) {
+        state_->nodes.record_queue_length(*node, SIZE_MAX);
       }
       if (is_first_choice && kind == FailureKind::silent) {
         continue;  // It gets the full time after the other nodes.
@@ -383,13 +402,19 @@ RetryPolicy Remote::create_retry_policy() const {
 }
 
 std::optional<NodeIndex> Remote::acquire_node(const RemoteRequest& request,
-                                              const RetryPolicy& policy, bool is_serial) {
+                                              const RetryPolicy& policy, bool is_serial,
+                                              bool is_bulk) {
   std::vector<NodeIndex> excluded = list_excluded_nodes(state_->nodes, request);
   std::ranges::copy(policy.get_failed_nodes(), std::back_inserter(excluded));
-  const std::optional<NodeIndex> node =
-      request.needs_owner
-          ? state_->nodes.acquire_owner(*request.affinity, excluded)
-          : state_->nodes.acquire(is_serial ? std::nullopt : request.affinity, excluded);
+  const std::optional<uint64_t> affinity = is_serial ? std::nullopt : request.affinity;
+  std::optional<NodeIndex> node;
+  if (is_bulk) {
+    node = state_->nodes.acquire_bulk(affinity, excluded, stop_token_);
+  } else if (request.needs_owner) {
+    node = state_->nodes.acquire_owner(*request.affinity, excluded);
+  } else {
+    node = state_->nodes.acquire(affinity, excluded);
+  }
   if (!node && policy.get_failed_nodes().empty()) {
     throw Error(ErrorCode::unavailable, "this client reaches no node that can answer {}",
                 request.endpoint);

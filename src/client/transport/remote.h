@@ -16,7 +16,6 @@
 namespace weir::client {
 
 class TransferQueue;
-class TransferTurn;
 
 struct RemoteOptions {
   NodeDirectoryOptions nodes;
@@ -25,6 +24,8 @@ struct RemoteOptions {
   Milliseconds retry_timeout = std::chrono::minutes(2);
   net::HttpClientOptions http = {.proxy = std::nullopt};
   bool needs_idle_node = false;  // If set, a busy node refuses every request.
+  // Optional. Called from any thread, about once a second, while a request is queued on a node.
+  std::function<void(uint64_t position)> on_queued;
 };
 
 // A request of the native protocol. It must be safe to repeat. The views must outlive the call.
@@ -45,6 +46,9 @@ struct RemoteRequest {
   bool needs_idle_node = false;  // If set, a busy node refuses the request.
   // For download(): it needs the newest objects, so it first avoids a voter that lacks them.
   bool prefers_current_node = false;
+  // For download(): it is one of many that a saturated node would queue (NodeSet::acquire_bulk()).
+  // Those of a transfer that is not small always are.
+  bool is_bulk = false;
   // If set, no copy is sent but by a retry or a hedge, which the statistics count.
   bool is_write = false;
   // If set, the owner of `affinity` is asked, whatever this client's load on it.
@@ -80,7 +84,6 @@ class Remote {
 
   // Returns a copy for the downloads of one transfer. If `is_small` and the nodes are near, they
   // take turns on one connection, since a TLS handshake costs both ends more than it could gain.
-  // Those of any transfer take turns while the nodes refuse them as overloaded.
   Remote for_transfer(bool is_small) const;
   // Whether the downloads of this copy always run one at a time.
   bool uses_one_connection() const;
@@ -143,17 +146,18 @@ class Remote {
   struct State;
   class Attempt;
   class Hedge;
+  struct DownloadState;
 
   void check_not_cancelled() const;
   // Routes requests away from the node that answers those without an affinity.
   void avoid_preferred_node();
   void run_with_retries(const RemoteRequest& request, absl::FunctionRef<void(Attempt&)> run);
   void run_with_retries(const RemoteRequest& request, absl::FunctionRef<void(Attempt&)> run,
-                        TransferTurn& turn);
+                        const DownloadState& download);
   RetryPolicy create_retry_policy() const;
   // Returns nullopt if every node that may answer `request` has failed in this round of `policy`.
   std::optional<NodeIndex> acquire_node(const RemoteRequest& request, const RetryPolicy& policy,
-                                        bool is_serial);
+                                        bool is_serial, bool is_bulk = false);
   void receive_hedged(const RemoteRequest& request, Attempt& primary, bool is_spread,
                       Bytes& buffer);
 
@@ -161,6 +165,7 @@ class Remote {
   std::stop_token stop_token_;
   Milliseconds spent_retry_time_{0};
   std::shared_ptr<TransferQueue> queue_;  // Null if downloads never take turns.
+  bool is_large_transfer_ = false;
 };
 
 }  // namespace weir::client

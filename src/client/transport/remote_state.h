@@ -6,6 +6,7 @@
 
 #include "client/transport/hedge_policy.h"
 #include "client/transport/remote.h"
+#include "client/transport/sync_timer.h"
 
 namespace weir::client {
 
@@ -37,6 +38,7 @@ struct Remote::State {
   NodeSet& nodes = directory.get_nodes();
   HedgePolicy hedge_policy;
   SiteObserver site;
+  SyncTimer sync_timer;
   std::atomic<Clock::time_point> last_response_time = Clock::time_point::min();
   std::atomic<bool> has_entry_history = false;  // The entry node has shown which history it serves.
   std::mutex redirect_mutex;

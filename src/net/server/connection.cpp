@@ -1,6 +1,5 @@
 #include "net/server/connection.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include "net/delayed_response.h"
@@ -78,12 +77,13 @@ Connection::Connection(FileDescriptor descriptor, SSL_CTX* tls_context, TrafficC
                        const ConnectionTimeouts& timeouts)
     : socket_(std::move(descriptor), tls_context, counters), timeouts_(timeouts) {}
 
-Connection::~Connection() = default;
+Connection::~Connection() {
+  end_response();
+}
 
-std::optional<InputWait> Connection::process_input(const Handler& handler,
-                                                   bool is_reuse_allowed) noexcept {
+std::optional<InputWait> Connection::process_input(const ServiceContext& context) noexcept {
   try {
-    return advance(handler, is_reuse_allowed);
+    return advance(context);
   } catch (const std::exception& error) {
     spdlog::debug("closing a connection: {}", error.what());
     return std::nullopt;
@@ -95,7 +95,7 @@ std::shared_ptr<ResponseWriter> Connection::get_response() const {
   return response_;
 }
 
-std::optional<InputWait> Connection::advance(const Handler& handler, bool is_reuse_allowed) {
+std::optional<InputWait> Connection::advance(const ServiceContext& context) {
   do {
     if (phase_ == Phase::idle) {
       socket_.get_stall_timer().end_wait();
@@ -110,9 +110,22 @@ std::optional<InputWait> Connection::advance(const Handler& handler, bool is_reu
             reader_->has_header() ? get_deadline_after(timeouts_.stall) : phase_deadline_,
             reader_->release_buffers(), true, reader_->has_header()};
       }
-      if (!serve_request(handler, is_reuse_allowed)) {
+      start_response();
+      phase_ = Phase::serving;
+    }
+    if (phase_ == Phase::serving) {
+      if (!run_handler(context)) {
         return std::nullopt;
       }
+      if (continuation_) {
+        reader_->rewind();
+        reader_->release_buffers();
+        return InputWait{.deadline = Deadline::max(),
+                         .is_inside_request = true,
+                         .has_header = true,
+                         .is_suspended = true};
+      }
+      end_response();
       phase_ = Phase::discarding;
       phase_deadline_ = get_deadline_after(timeouts_.discard);
     }
@@ -145,42 +158,55 @@ bool Connection::try_receive_prefix() {
   }
 }
 
-bool Connection::serve_request(const Handler& handler, bool is_reuse_allowed) {
-  const auto response = std::make_shared<ResponseWriter>(socket_, *reader_, timeouts_.stall);
-  if (!is_reuse_allowed) {
-    response->disable_reuse();
+void Connection::start_response() {
+  set_response(std::make_shared<ResponseWriter>(socket_, *reader_, timeouts_.stall));
+  if (Clock::now() > burst_deadline_) {
+    burst_start_time_ = Clock::now();
   }
-  socket_.start_response();
-  set_response(response);
-  const absl::Cleanup close_response = [&] {
-    response->close();
-    set_response(nullptr);
-    is_reusable_ = response->is_connection_reusable();
-    burst_deadline_ = get_deadline_after(kMaxBurstPause);
-  };
+}
+
+bool Connection::run_handler(const ServiceContext& context) {
+  ResponseWriter& response = *response_;
+  if (!context.is_reuse_allowed) {
+    response.disable_reuse();
+  }
+  response.allow_suspension(context.resume);
   std::string path;
   try {
     DecodedBody body(socket_, *reader_);
     Request request = reader_->make_request(body);
     path = request.path;
-    if (Clock::now() > burst_deadline_) {
-      burst_start_time_ = Clock::now();
-    }
     request.burst_start_time = burst_start_time_;
-    if (request.headers.find(kAcceptDelayHeader)) {
-      response->allow_delay();
+    request.is_resumed = static_cast<bool>(continuation_);
+    if (const auto value = request.headers.find(kAcceptDelayHeader)) {
+      response.allow_delay(*value == kAcceptPositionsValue);
     }
-    handler(request, *response);
-    response->finish();
+    context.run_handler(std::exchange(continuation_, nullptr), request, response);
+    continuation_ = response.take_continuation();
+    if (!continuation_) {
+      response.finish();
+    }
     return true;
   } catch (const std::exception& exception) {
+    continuation_ = nullptr;
+    response.take_continuation();
     const Error error = to_response_error(exception);
     spdlog::debug("request {} failed: {}", quote_text(path), error.what());
     if (socket_.get_stall_timer().is_evicted()) {
-      response->disable_reuse();
+      response.disable_reuse();
     }
-    return response->send_error(
-        response->may_have_effect ? make_unknown_outcome_error("the request", error) : error);
+    return response.send_error(
+        response.may_have_effect ? make_unknown_outcome_error("the request", error) : error);
+  }
+}
+
+void Connection::end_response() {
+  continuation_ = nullptr;
+  if (response_) {
+    response_->close();
+    is_reusable_ = response_->is_connection_reusable();
+    set_response(nullptr);
+    burst_deadline_ = get_deadline_after(kMaxBurstPause);
   }
 }
 

@@ -27,6 +27,15 @@ struct InputWait {
   size_t buffered_bytes = 0;
   bool is_inside_request = false;
   bool has_header = false;
+  bool is_suspended = false;  // It waits for its resumption, and not for input.
+};
+
+// What the server provides for one call of Connection::process_input().
+struct ServiceContext {
+  // Calls `continuation`, or the server's handler if that is empty.
+  absl::FunctionRef<void(const Handler& continuation, Request&, Response&)> run_handler;
+  bool is_reuse_allowed = true;  // Otherwise the next response is the last.
+  std::function<void()> resume;  // For Response::suspend(), which is not allowed if it is empty.
 };
 
 // The requests of one client connection. One thread at a time uses it.
@@ -41,22 +50,25 @@ class Connection {
   Connection(Connection&&) = delete;
   ~Connection();
 
-  // Does all that the available input allows. Without `is_reuse_allowed`, the next response is the
-  // last. Returns nullopt if the connection must be closed.
-  std::optional<InputWait> process_input(const Handler& handler, bool is_reuse_allowed) noexcept;
+  // Continues a suspended response, and does all that the available input allows. Returns nullopt
+  // if the connection must be closed.
+  std::optional<InputWait> process_input(const ServiceContext& context) noexcept;
 
-  // Thread-safe. Returns null unless a handler is running.
+  // Thread-safe. Returns null unless a handler is running or a response is suspended.
   std::shared_ptr<ResponseWriter> get_response() const;
   Socket& get_socket() { return socket_; }
 
  private:
-  enum class Phase : uint8_t { idle, receiving, discarding };
+  enum class Phase : uint8_t { idle, receiving, serving, discarding };
 
-  std::optional<InputWait> advance(const Handler& handler, bool is_reuse_allowed);
+  std::optional<InputWait> advance(const ServiceContext& context);
   // Answers a request that is malformed or has been evicted, and throws.
   bool try_receive_prefix();
-  // Returns false if the response failed after it had begun.
-  bool serve_request(const Handler& handler, bool is_reuse_allowed);
+  void start_response();
+  // Leaves `continuation_` set if the handler has suspended the response. Returns false if the
+  // response failed after it had begun.
+  bool run_handler(const ServiceContext& context);
+  void end_response();
   void set_response(std::shared_ptr<ResponseWriter> response);
 
   Socket socket_;
@@ -71,6 +83,7 @@ class Connection {
 
   mutable std::mutex response_mutex_;
   std::shared_ptr<ResponseWriter> response_;
+  Handler continuation_;  // It may refer to `response_`.
 };
 
 }  // namespace weir::net

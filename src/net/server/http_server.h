@@ -1,7 +1,8 @@
 // An HTTP/1.1 server in which every request runs, blocking, on its own thread.
 //
 // A connection holds no thread until the header and the start of the body have arrived, so the
-// thread count follows the requests in progress, not the clients.
+// thread count follows the requests in progress, not the clients. Nor does a response hold one
+// while it is suspended (Response::suspend()).
 //
 // When connections, threads or buffers run short, the clients that have kept the server waiting for
 // input for longest are evicted. A response in progress waits for no input, so it is never cut.
@@ -34,7 +35,8 @@ struct HttpServerOptions {
 
 struct HttpServerStatistics {
   uint64_t connection_count = 0;      // Open now.
-  uint64_t active_request_count = 0;  // In progress now.
+  uint64_t active_request_count = 0;  // In progress now, on a thread.
+  uint64_t suspended_request_count = 0;
   uint64_t request_count = 0;
   uint64_t refused_count = 0;
   uint64_t evicted_count = 0;

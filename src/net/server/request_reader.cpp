@@ -50,6 +50,13 @@ size_t RequestReader::release_buffers() {
   return header_bytes_ + input_.capacity() + body_prefix_.capacity();
 }
 
+void RequestReader::rewind() {
+  if (is_streaming_) {
+    Bytes().swap(body_prefix_);
+  }
+  body_prefix_offset_ = 0;
+}
+
 bool RequestReader::try_receive_prefix() {
   while (!has_header()) {
     if (!try_parse(kHeaderReadBytes)) {
@@ -82,7 +89,11 @@ Request RequestReader::make_request(RequestBody& body) const {
       .has_trusted_certificate = socket_.has_trusted_certificate(),
       .client_key_digest = socket_.get_client_key_digest(),
       .edge_name = socket_.get_edge_name(),
-      .peer_address = socket_.get_peer_address()};
+      .peer_address = socket_.get_peer_address(),
+      .round_trip_time = socket_.get_round_trip_time()};
+  if (is_received_ && !is_streaming_) {
+    request.buffered_bytes = header_bytes_ + body_prefix_.capacity() + input_end_ - input_begin_;
+  }
   for (const auto& field : header) {
     request.headers.set(field.name_string(), field.value());
   }
@@ -106,7 +117,10 @@ size_t RequestReader::read(MutableByteView buffer) {
     body_prefix_offset_ += size;
     return size;
   }
-  if (!is_received_ && std::exchange(is_continue_pending_, false)) {
+  if (is_received_) {
+    return 0;
+  }
+  if (std::exchange(is_continue_pending_, false)) {
     socket_.write({"HTTP/1.1 100 Continue\r\n\r\n"}, stall_timeout_);
   }
   is_streaming_ = true;

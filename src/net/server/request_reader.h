@@ -26,6 +26,9 @@ class RequestReader final : public Source {
   // Drops what the handler left of the body. Returns true once there is no more to expect.
   bool try_discard_body();
 
+  // Makes read() return the body again, if try_receive_prefix() has received all of it.
+  void rewind();
+
   // Shrinks the buffers to the bytes that they hold, and returns the memory that is still in use.
   size_t release_buffers();
 

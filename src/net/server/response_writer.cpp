@@ -10,7 +10,6 @@ namespace weir::net {
 namespace {
 
 constexpr size_t kBufferBytes = 256 * kKibibyte;
-constexpr Milliseconds kKeepaliveInterval{750};
 // A writable socket takes this much without blocking.
 constexpr size_t kMaxKeepaliveBytes = kKibibyte;
 // A stream holds back this many of its latest bytes, and sends one as each keepalive. They last for
@@ -70,9 +69,20 @@ void ResponseWriter::wait_until_delivered() {
   socket_.wait_until_drained(get_deadline_after(stall_timeout_));
 }
 
-void ResponseWriter::allow_delay() {
+std::function<void()> ResponseWriter::suspend(Handler continuation) {
+  if (!can_suspend()) {
+    return Response::suspend(std::move(continuation));
+  }
+  continuation_ = std::move(continuation);
+  const std::scoped_lock lock(mutex_);
+  pending_body_.shrink_to_fit();
+  return resume_;
+}
+
+void ResponseWriter::allow_delay(bool accepts_positions) {
   const std::scoped_lock lock(mutex_);
   is_delay_allowed_ = true;
+  accepts_positions_ = accepts_positions;
 }
 
 void ResponseWriter::disable_reuse() {
@@ -124,7 +134,7 @@ bool ResponseWriter::send_error(const Error& error) {
 
 void ResponseWriter::send_keepalive() noexcept {
   const std::unique_lock lock(mutex_, std::try_to_lock);
-  if (!lock || is_finished_ || Clock::now() < transmit_time_ + kKeepaliveInterval ||
+  if (!lock || is_finished_ || Clock::now() < transmit_time_.load() + keepalive_interval.load() ||
       !request_.is_received()) {
     return;
   }
@@ -133,6 +143,12 @@ void ResponseWriter::send_keepalive() noexcept {
   } catch (const std::exception&) {
     socket_.shut_down();
   }
+}
+
+Deadline ResponseWriter::get_next_keepalive_time(Clock::time_point now) const {
+  const Milliseconds interval = keepalive_interval;
+  const Deadline due_time = transmit_time_.load() + interval;
+  return due_time > now ? due_time : now + interval;
 }
 
 void ResponseWriter::close() {
@@ -177,7 +193,8 @@ void ResponseWriter::send_filler() {
                             {"Cache-Control", "no-store"},
                             {"X-Accel-Buffering", "no"}};
     const bool is_first = std::exchange(header_state_, HeaderState::delayed) == HeaderState::unsent;
-    transmit(is_first ? make_header(200, fields, std::nullopt) : Bytes(), {}, kDelayKeepalive, {});
+    transmit(is_first ? make_header(200, fields, std::nullopt) : Bytes(), {},
+             encode_delay_keepalive(accepts_positions_ ? queue_position.load() : 0), {});
   } else if (pending_size == 0) {
     transmit_body({}, filler_, {});
   } else {
@@ -199,16 +216,22 @@ size_t ResponseWriter::count_keepalive_bytes() const {
 }
 
 void ResponseWriter::transmit_body(ByteView prefix, ByteView data, Milliseconds timeout) {
-  if (on_body_sent) {
-    on_body_sent(prefix.size() + data.size());
-  }
   const HeaderState previous_state = std::exchange(header_state_, HeaderState::sent);
   if (previous_state == HeaderState::delayed) {
     transmit({}, {}, DelayedHeader{status, headers}.encode(), timeout);
   }
-  transmit(previous_state == HeaderState::unsent ? make_header(status, headers, content_length_)
-                                                 : Bytes(),
-           prefix, data, timeout);
+  Bytes header = previous_state == HeaderState::unsent
+                     ? make_header(status, headers, content_length_)
+                     : Bytes();
+  // Small parts make `on_body_sent` follow the rate of the link.
+  do {
+    const ByteView part = data.substr(0, kBufferBytes);
+    data.remove_prefix(part.size());
+    if (on_body_sent) {
+      on_body_sent(prefix.size() + part.size());
+    }
+    transmit(std::exchange(header, {}), std::exchange(prefix, {}), part, timeout);
+  } while (!data.empty());
 }
 
 void ResponseWriter::transmit_pending_body(size_t size, Milliseconds timeout) {

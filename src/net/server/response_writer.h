@@ -22,9 +22,17 @@ class ResponseWriter final : public Response, private Sink {
   bool can_send_error() const override;
   void wait_until_delivered() override;
   bool is_client_connected() const override { return !socket_.is_closed_by_client(); }
+  bool can_suspend() const override { return resume_ && request_.is_received(); }
+  std::function<void()> suspend(Handler continuation) override;
+  bool has_body() const override { return is_body_started_; }
+
+  // Call it before each handler. suspend() returns `resume`, and is not allowed if that is empty.
+  void allow_suspension(std::function<void()> resume) { resume_ = std::move(resume); }
+  // Returns the argument of suspend(), once. It is empty if the handler has not called that.
+  Handler take_continuation() { return std::exchange(continuation_, nullptr); }
 
   // Allows the form of net/delayed_response.h.
-  void allow_delay();
+  void allow_delay(bool accepts_positions);
   bool is_connection_reusable() const;
 
   // Ends the response unless it has been ended.
@@ -35,6 +43,8 @@ class ResponseWriter final : public Response, private Sink {
   // If the response has been silent for too long, sends a few bytes where its format allows that.
   // It never blocks.
   void send_keepalive() noexcept;
+  // Thread-safe. Returns the time for the next send_keepalive(), given that one follows at `now`.
+  Deadline get_next_keepalive_time(Clock::time_point now) const;
   // Ends the keepalives.
   void close();
 
@@ -62,10 +72,13 @@ class ResponseWriter final : public Response, private Sink {
   const RequestReader& request_;
   const Milliseconds stall_timeout_;
   const Clock::time_point start_time_ = Clock::now();
+  std::function<void()> resume_;
+  Handler continuation_;
 
   mutable std::mutex mutex_;
   bool is_reusable_;
   bool is_delay_allowed_ = false;
+  bool accepts_positions_ = false;
   bool is_body_started_ = false;
   bool is_chunked_ = false;
   bool is_finished_ = false;
@@ -75,7 +88,7 @@ class ResponseWriter final : public Response, private Sink {
   Bytes pending_body_;
   Bytes filler_;
   std::function<bool()> is_stalled_;
-  Clock::time_point transmit_time_ = Clock::now();
+  std::atomic<Clock::time_point> transmit_time_ = Clock::now();
 };
 
 }  // namespace weir::net

@@ -2,8 +2,9 @@
 
 #include <absl/container/inlined_vector.h>
 #include <linux/sockios.h>
+#include <linux/tcp.h>
 #include <netdb.h>
-#include <netinet/tcp.h>
+#include <netinet/in.h>
 #include <openssl/err.h>
 #include <openssl/x509v3.h>
 #include <poll.h>
@@ -25,15 +26,17 @@ constexpr size_t kTlsRecordBytes = 16 * kKibibyte;
 // A handshake message fits in the send buffer, unless the client has stopped reading.
 constexpr std::chrono::seconds kHandshakeWriteTimeout{1};
 constexpr size_t kDrainedBytes = 32 * kKibibyte;
-constexpr Milliseconds kDrainSampleInterval{100};
-// A response that waits for the link keeps its admission slot for the minimum time plus the time
-// that its bytes take at the rate below. That bounds the bytes in flight, and so the queue that
-// small requests must pass (journal/storm-order.md). A longer wait means a slow or distant client,
-// which must not delay others.
-constexpr Milliseconds kMinSlotHoldTime{100};
-constexpr Milliseconds kMaxSlotHoldTime{2000};
-constexpr uint64_t kSlotHoldBytesPerMillisecond = 4 * kKibibyte;
-constexpr Milliseconds kHeldDrainSampleInterval{4};
+// No event tells that the send queue has shrunk, or why it does not, so it is sampled.
+constexpr Milliseconds kLinkSampleInterval{4};
+constexpr Milliseconds kClientSampleInterval{100};
+// A response keeps its admission slot while it waits for the link, which bounds the queue that
+// small requests must pass there. It gives the slot up if it waits for its client instead: that has
+// not read for kMinClientDelay, has acknowledged nothing for kMaxSilence, or is at least
+// kMinDistance away on a path with no queue (journal/admission.md).
+constexpr Milliseconds kMinClientDelay{20};
+constexpr Milliseconds kMaxSilence{1000};
+constexpr Milliseconds kMinDistance{15};
+constexpr std::chrono::seconds kCongestionPeriod{5};
 
 void enable_option(int socket, int level, int option) {
   const int enabled = 1;
@@ -46,6 +49,13 @@ void check_would_block() {
     throw Error(ErrorCode::unavailable, "the client connection failed: {}",
                 std::generic_category().message(errno));
   }
+}
+
+tcp_info read_tcp_info(const FileDescriptor& socket) {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  ::getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
 }
 
 std::optional<IpAddress> find_peer_address(const FileDescriptor& socket) {
@@ -96,6 +106,7 @@ uint16_t get_local_port(const FileDescriptor& socket) {
 Socket::Socket(FileDescriptor descriptor, SSL_CTX* tls_context, TrafficCounters& counters)
     : descriptor_(std::move(descriptor)),
       peer_address_(find_peer_address(descriptor_)),
+      round_trip_time_(read_tcp_info(descriptor_).tcpi_rtt),
       counters_(counters) {
   if (tls_context != nullptr) {
     tls_.reset(SSL_new(tls_context));
@@ -226,14 +237,8 @@ int Socket::complete_tls_call(absl::FunctionRef<int()> call, Deadline deadline) 
   }
 }
 
-void Socket::start_response() {
-  first_wait_time_ = Clock::time_point::max();
-  response_bytes_ = 0;
-}
-
 void Socket::record_sent_bytes(size_t byte_count) {
   counters_.sent_bytes += byte_count;
-  response_bytes_ += byte_count;
   traffic_bytes_ += byte_count;
 }
 
@@ -248,16 +253,36 @@ bool Socket::poll_for(short events, Milliseconds timeout) const {
   return timeout.count() > 0 && ::poll(&request, 1, static_cast<int>(timeout.count())) != 0;
 }
 
-Milliseconds Socket::get_remaining_hold_time() {
+bool Socket::is_limited_by_client() const {
+  const tcp_info info = read_tcp_info(descriptor_);
+  const bool is_window_closed = info.tcpi_unacked == 0 && info.tcpi_snd_wnd < info.tcpi_snd_mss;
+  const std::chrono::microseconds min_time(info.tcpi_min_rtt);
+  const std::chrono::microseconds time(info.tcpi_rtt);
   const Clock::time_point now = Clock::now();
-  first_wait_time_ = std::min(first_wait_time_, now);
-  const Milliseconds transfer_time(response_bytes_ / kSlotHoldBytesPerMillisecond);
-  return std::min(kMinSlotHoldTime + transfer_time, kMaxSlotHoldTime) -
-         std::chrono::ceil<Milliseconds>(now - first_wait_time_);
+  if (min_time < kMinDistance && time >= kMinDistance) {
+    counters_.congestion_time = now;
+  }
+  // A connection that began behind a queue would take it for distance.
+  const bool is_distant = min_time >= kMinDistance && time < min_time * 3 / 2 &&
+                          counters_.congestion_time.load() < now - kCongestionPeriod;
+  return is_window_closed || is_distant || Milliseconds(info.tcpi_last_ack_recv) >= kMaxSilence;
+}
+
+bool Socket::wait_for_link(absl::FunctionRef<bool(Milliseconds)> is_done, Deadline deadline) const {
+  while (Clock::now() < deadline) {
+    if (is_done(kMinClientDelay)) {
+      return true;
+    }
+    if (is_limited_by_client()) {
+      break;
+    }
+  }
+  return false;
 }
 
 void Socket::wait_until_ready(short events, Deadline deadline) {
-  if (events == POLLOUT && Clock::now() < deadline && poll_for(events, get_remaining_hold_time())) {
+  const auto is_ready = [&](Milliseconds timeout) { return poll_for(events, timeout); };
+  if (events == POLLOUT && wait_for_link(is_ready, deadline)) {
     return;
   }
   const BlockingScope blocking;
@@ -266,18 +291,23 @@ void Socket::wait_until_ready(short events, Deadline deadline) {
   }
 }
 
-// No event tells that the send queue has shrunk, so it is sampled.
 void Socket::wait_until_drained(Deadline deadline) {
-  int queued_bytes = 0;
-  while (::ioctl(descriptor_.get(), SIOCOUTQ, &queued_bytes) == 0 &&
-         std::cmp_greater(queued_bytes, kDrainedBytes) && Clock::now() < deadline) {
-    std::optional<BlockingScope> blocking;
-    if (get_remaining_hold_time().count() <= 0) {
-      blocking.emplace();
+  const auto sample_until = [&](Deadline end_time, Milliseconds interval) {
+    int queued_bytes = 0;
+    while (::ioctl(descriptor_.get(), SIOCOUTQ, &queued_bytes) == 0 &&
+           std::cmp_greater(queued_bytes, kDrainedBytes) && !poll_for(POLLIN, interval)) {
+      if (Clock::now() >= end_time) {
+        return false;
+      }
     }
-    if (poll_for(POLLIN, blocking ? kDrainSampleInterval : kHeldDrainSampleInterval)) {
-      return;
-    }
+    return true;
+  };
+  const auto is_drained = [&](Milliseconds timeout) {
+    return sample_until(get_deadline_after(timeout), kLinkSampleInterval);
+  };
+  if (!wait_for_link(is_drained, deadline)) {
+    const BlockingScope blocking;
+    sample_until(deadline, kClientSampleInterval);
   }
 }
 
@@ -300,10 +330,8 @@ bool Socket::is_writable() const {
 
 Milliseconds Socket::get_silent_time() const {
   int unread_bytes = 0;
-  tcp_info info{};
-  socklen_t size = sizeof(info);
   ::ioctl(descriptor_.get(), SIOCINQ, &unread_bytes);
-  ::getsockopt(descriptor_.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  const tcp_info info = read_tcp_info(descriptor_);
   return Milliseconds(
       unread_bytes > 0 ? 0 : std::min(info.tcpi_last_data_recv, info.tcpi_last_data_sent));
 }

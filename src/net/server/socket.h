@@ -22,6 +22,8 @@ uint16_t get_local_port(const FileDescriptor& socket);
 struct TrafficCounters {
   std::atomic<uint64_t> received_bytes = 0;
   std::atomic<uint64_t> sent_bytes = 0;
+  // When a connection to a near client last showed a queue, which is probably on the server's link.
+  std::atomic<Clock::time_point> congestion_time = Clock::time_point::min();
 };
 
 // Blocking calls on a non-blocking socket. A failure or a timeout throws unavailable.
@@ -64,17 +66,18 @@ class Socket {
   std::string get_edge_name() const;
   // As Request::peer_address.
   const std::optional<IpAddress>& get_peer_address() const { return peer_address_; }
+  // As Request::round_trip_time.
+  std::chrono::microseconds get_round_trip_time() const { return round_trip_time_; }
   int get_descriptor() const { return descriptor_.get(); }
-
-  // Call it before each response: its first waits for the link open no BlockingScope.
-  void start_response();
 
  private:
   void record_sent_bytes(size_t byte_count);
   // Returns false after `timeout`.
   bool poll_for(short events, Milliseconds timeout) const;
-  // The first call for a response starts the time.
-  Milliseconds get_remaining_hold_time();
+  // Waits for `is_done`, which gets a timeout, as long as the link is what delays the response.
+  // Returns false once the client is, or at `deadline`.
+  bool wait_for_link(absl::FunctionRef<bool(Milliseconds)> is_done, Deadline deadline) const;
+  bool is_limited_by_client() const;
   // Returns null unless the client presented a certificate that was verified.
   X509* find_client_certificate() const;
   void write_plain(std::initializer_list<ByteView> parts, Milliseconds stall_timeout);
@@ -86,10 +89,9 @@ class Socket {
 
   FileDescriptor descriptor_;
   const std::optional<IpAddress> peer_address_;
+  const std::chrono::microseconds round_trip_time_;
   CPointer<SSL, SSL_free> tls_;
   TrafficCounters& counters_;
-  Clock::time_point first_wait_time_ = Clock::time_point::max();  // Of this response.
-  uint64_t response_bytes_ = 0;
   std::atomic<uint64_t> traffic_bytes_ = 0;  // Read and written.
   StallTimer stall_timer_;
 };

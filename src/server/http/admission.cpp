@@ -1,7 +1,10 @@
 #include "server/http/admission.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
+#include "net/delayed_response.h"
 #include "net/queue_progress.h"
 #include "net/server/handshake_queue.h"
 #include "platform/memory_limit.h"
@@ -24,13 +27,18 @@ constexpr uint64_t kReservationStepBytes = kMebibyte;
 constexpr uint64_t kMemoryPerBulkResponse = 16 * kMebibyte;
 constexpr size_t kDefaultSmallSlotCount = 1024;
 constexpr uint64_t kMaxSmallPackBytes = 4 * kMebibyte;
-// A long transfer counts as this old, so it cannot starve the syncs that start later.
-constexpr std::chrono::seconds kMaxSeniority{15};
-constexpr Milliseconds kMaxRefusalAge = std::chrono::hours(24);
 // A push or a ref read cannot be recognized before its TLS handshake, so bulk requests leave the
 // cores to the queued handshakes. The limit keeps endless handshakes from stopping them.
 constexpr std::chrono::seconds kMaxHandshakeWait{2};
 constexpr std::chrono::seconds kBudgetUpdateInterval{1};
+constexpr Milliseconds kMaintenanceInterval{100};
+// For the requests that wait without a thread. Each counts its own bytes and those of its parser.
+constexpr uint64_t kMaxSuspendedBytes = 128 * kMebibyte;
+constexpr uint64_t kBytesPerSuspension = 4 * kKibibyte;
+constexpr size_t kDefaultWatchSlotCount = 40'000;
+
+// The entry with which this thread's handler runs again, until its admit() takes it.
+thread_local AdmissionController::EntryPointer* resumed_bulk_entry = nullptr;
 
 uint64_t compute_default_budget() {
   return read_memory_limit_bytes() / 4;
@@ -42,20 +50,20 @@ size_t compute_max_outage_waiter_count(const AdmissionOptions& options) {
                   options.limits[static_cast<size_t>(CostClass::bulk)].max_admitted_count);
 }
 
-Requester make_requester(net::Request& request, const OutageHandler& outage_handler) {
-  Requester requester{request.identity, &request.body, &outage_handler,
-                      std::max(request.burst_start_time, Clock::now() - kMaxSeniority)};
-  // Without its age, a refused request would lose to the running transfers in every attempt.
-  if (const auto age_ms =
-          parse_unsigned(request.headers.find(net::kRefusalAgeHeader).value_or(""))) {
-    const Milliseconds age(std::min<uint64_t>(*age_ms, kMaxRefusalAge.count()));
-    requester.start_time = std::min(requester.start_time, Clock::now() - age);
-    requester.was_refused = true;
-  }
-  return requester;
+TransferWindow make_transfer_window(const AdmissionOptions& options) {
+  const AdmissionLimits& limits = options.limits[static_cast<size_t>(CostClass::bulk)];
+  return {limits.max_running_count,
+          options.adapts_bulk_limit ? limits.max_admitted_count : limits.max_running_count};
 }
 
 }  // namespace
+
+// Thrown by admit() to unwind the handler. It is no std::exception, so only run_handler() catches
+// it.
+struct AdmissionController::Suspension {
+  EntryPointer entry;
+  uint64_t retained_bytes;
+};
 
 std::string_view to_string(CostClass cost_class) {
   constexpr std::array<std::string_view, kCostClassCount> kNames = {"small", "push", "bulk",
@@ -63,22 +71,25 @@ std::string_view to_string(CostClass cost_class) {
   return kNames.at(static_cast<size_t>(cost_class));
 }
 
-// The admitted and queued counts add up to less than `max_request_count`, so a full class cannot
-// take the threads of another.
+// The admitted and queued requests that hold a thread add up to less than `max_request_count`, so a
+// full class cannot take the threads of another.
 AdmissionOptions AdmissionOptions::make_default(size_t core_count) {
   const size_t bulk_count =
       std::clamp<size_t>(compute_default_budget() / kMemoryPerBulkResponse, 4, 1024);
   return {{{
-      // Small requests and pushes mostly wait for the log, so many of them run at once.
-      {.max_running_count = 512,
-       .max_admitted_count = kDefaultSmallSlotCount,
-       .max_queued_count = 1024},
-      {.max_running_count = 256, .max_admitted_count = 256, .max_queued_count = 1024},
-      {.max_running_count = 8 * core_count,
-       .max_admitted_count = bulk_count,
-       .max_queued_count = 4096 - bulk_count},
-      {.max_running_count = 6000, .max_admitted_count = 6000, .max_queued_count = 16},
-  }}};
+              // Small requests and pushes mostly wait for the log, so many of them run at once.
+              {.max_running_count = 512,
+               .max_admitted_count = kDefaultSmallSlotCount,
+               .max_queued_count = 1024},
+              {.max_running_count = 256, .max_admitted_count = 256, .max_queued_count = 1024},
+              {.max_running_count = std::max(kMinBusyRequestCount, 2 * core_count),
+               .max_admitted_count = bulk_count,
+               .max_queued_count = 4096 - bulk_count},
+              {.max_running_count = kDefaultWatchSlotCount,
+               .max_admitted_count = kDefaultWatchSlotCount,
+               .max_queued_count = 16},
+          }},
+          /*adapts_bulk_limit=*/true};
 }
 
 thread_local AdmissionController::RequestScope* AdmissionController::RequestScope::current_ =
@@ -92,12 +103,16 @@ uint64_t get_max_small_pack_bytes() {
 }
 
 AdmissionController::RequestScope::RequestScope(AdmissionController& admission,
-                                                net::Request& request, net::Response& response)
+                                                net::Request& request, net::Response& response,
+                                                bool is_repeatable)
     : admission_(admission),
       response_(response),
       outage_wait_(admission.outage_budget_, response),
-      requester_(make_requester(request, outage_wait_)),
-      memory_(admission.memory_, requester_, [&response] { response.check_client_connected(); }) {
+      requester_(Requester::from_request(request, outage_wait_)),
+      memory_(admission.memory_, requester_, [&response] { response.check_client_connected(); }),
+      accepts_positions_(request.headers.find(net::kAcceptDelayHeader) ==
+                         net::kAcceptPositionsValue),
+      repeatable_bytes_(is_repeatable ? request.buffered_bytes : std::nullopt) {
   {
     const std::scoped_lock lock(admission.mutex_);
     size_t& request_count = admission.request_count_by_identity_[request.identity];
@@ -153,9 +168,8 @@ void AdmissionController::RequestScope::reserve_body_memory(uint64_t total_bytes
   }
 }
 
-AdmissionController::Ticket::Ticket(AdmissionQueue& queue, AdmissionQueue::Slot slot,
-                                    CostClass cost_class)
-    : queue_(queue), slot_(slot) {
+AdmissionController::Ticket::Ticket(EntryPointer entry, CostClass cost_class)
+    : entry_(std::move(entry)) {
   if (cost_class == CostClass::bulk || cost_class == CostClass::small) {
     committed_.emplace();
   }
@@ -166,7 +180,8 @@ AdmissionController::AdmissionController(const AdmissionOptions& options)
       memory_(options.request_memory_bytes > 0 ? options.request_memory_bytes
                                                : compute_default_budget()),
       outage_budget_{options.outage_timeout, options.pack_outage_timeout,
-                     compute_max_outage_waiter_count(options)} {
+                     compute_max_outage_waiter_count(options)},
+      window_(make_transfer_window(options)) {
   for (size_t index = 0; index < kCostClassCount; ++index) {
     const auto cost_class = static_cast<CostClass>(index);
     queues_[index] = std::make_unique<AdmissionQueue>(
@@ -177,49 +192,147 @@ AdmissionController::AdmissionController(const AdmissionOptions& options)
     budget_task_.emplace("memory budget", kBudgetUpdateInterval,
                          [this](const auto&) { memory_.set_budget(compute_default_budget()); });
   }
+  maintenance_task_.emplace("admission", kMaintenanceInterval,
+                            [this](const auto&) { maintain_queues(); });
+}
+
+void AdmissionController::run_handler(const net::Handler& handler, net::Request& request,
+                                      net::Response& response, EntryPointer resumed_entry) {
+  resumed_bulk_entry = &resumed_entry;
+  const absl::Cleanup reset_entry = [] { resumed_bulk_entry = nullptr; };
+  try {
+    handler(request, response);
+  } catch (const Suspension& suspension) {
+    suspended_bytes_ += suspension.retained_bytes;
+    const std::shared_ptr<void> reservation(
+        nullptr, [this, bytes = suspension.retained_bytes](void*) { suspended_bytes_ -= bytes; });
+    auto continuation = [this, handler, reservation, entry = suspension.entry](
+                            net::Request& same_request, net::Response& same_response) mutable {
+      run_handler(handler, same_request, same_response, std::move(entry));
+    };
+    suspension.entry->set_decision_callback(response.suspend(std::move(continuation)));
+  }
 }
 
 AdmissionController::Ticket AdmissionController::admit(CostClass cost_class,
                                                        const QueuePolicy& policy) {
+  return {acquire_slot(cost_class, policy), cost_class};
+}
+
+AdmissionController::EntryPointer AdmissionController::admit_detached(CostClass cost_class) {
+  EntryPointer entry = acquire_slot(cost_class, {});
+  entry->set_requester(nullptr);
+  return entry;
+}
+
+AdmissionController::EntryPointer AdmissionController::acquire_slot(CostClass cost_class,
+                                                                    const QueuePolicy& policy) {
   static const Requester node_requester;
-  AdmissionQueue& queue = *queues_[static_cast<size_t>(cost_class)];
-  const RequestScope* const scope = RequestScope::current_;
+  RequestScope* const scope = RequestScope::current_;
   if (scope == nullptr) {
-    return {queue, queue.acquire(node_requester, policy), cost_class};
+    EntryPointer entry = get_queue(cost_class).add_entry(node_requester, policy, {});
+    entry->wait_for_slot(policy.deadline, policy.on_waiting);
+    return entry;
   }
-  if (cost_class == CostClass::bulk) {
-    net::HandshakeQueue::get_instance().wait_until_empty(get_deadline_after(kMaxHandshakeWait));
-  }
-  const auto check_client = [&] {
+  QueuePolicy checked_policy = policy;
+  checked_policy.on_waiting = [&] {
     scope->response_.check_client_connected();
     if (policy.on_waiting) {
       policy.on_waiting();
     }
   };
+  const absl::Cleanup forbid_repetition = [&] { scope->repeatable_bytes_.reset(); };
+  if (cost_class != CostClass::bulk) {
+    EntryPointer entry = get_queue(cost_class).add_entry(scope->requester_, policy, {});
+    entry->wait_for_slot(policy.deadline, checked_policy.on_waiting);
+    return entry;
+  }
   try {
-    return {
-        queue,
-        queue.acquire(scope->requester_, {policy.deadline, check_client, policy.has_keepalives}),
-        cost_class};
+    return acquire_bulk_slot(*scope, checked_policy);
   } catch (const Error& error) {
-    if (cost_class == CostClass::bulk && error.get_code() == ErrorCode::overloaded &&
-        queue.is_advancing()) {
+    if (error.get_code() == ErrorCode::overloaded && get_queue(cost_class).is_advancing()) {
       scope->response_.headers.set(net::kQueueAdvancingHeader, "1");
     }
     throw;
   }
 }
 
+AdmissionController::EntryPointer AdmissionController::acquire_bulk_slot(
+    RequestScope& scope, const QueuePolicy& policy) {
+  net::Response& response = scope.response_;
+  const bool gets_positions = scope.accepts_positions_ && scope.requester_.is_received() &&
+                              !response.has_body() && policy.deadline != Deadline::max();
+  const std::optional<size_t> retained_bytes =
+      gets_positions ? find_suspension_bytes(scope) : std::nullopt;
+  EntryPointer entry = resumed_bulk_entry != nullptr ? std::move(*resumed_bulk_entry) : nullptr;
+  const bool is_resumed = entry != nullptr;
+  if (!is_resumed) {
+    entry = get_queue(CostClass::bulk)
+                .add_entry(scope.requester_, policy,
+                           {.holds_thread = !retained_bytes,
+                            .position = gets_positions ? &response.queue_position : nullptr});
+  }
+  if (retained_bytes && entry->is_queued()) {
+    entry->set_requester(nullptr);
+    // NOLINTNEXTLINE(hicpp-exception-baseclass): handlers must not take it for a failure.
+    throw Suspension{std::move(entry), *retained_bytes};
+  }
+  entry->set_requester(&scope.requester_);
+  if (is_resumed) {
+    // It is still queued only if the server is stopping. Its client then moves to another node.
+    entry->wait_for_slot(Clock::now(), {});
+  } else {
+    entry->wait_for_slot(gets_positions ? Deadline::max() : policy.deadline, policy.on_waiting);
+    net::HandshakeQueue::get_instance().wait_until_empty(get_deadline_after(kMaxHandshakeWait));
+  }
+  if (!response.has_body()) {
+    report_queue_length(response);
+  }
+  return entry;
+}
+
+std::optional<size_t> AdmissionController::find_suspension_bytes(const RequestScope& scope) const {
+  return scope.repeatable_bytes_ && scope.response_.can_suspend() &&
+                 suspended_bytes_ < kMaxSuspendedBytes
+             ? std::optional(*scope.repeatable_bytes_ + kBytesPerSuspension)
+             : std::nullopt;
+}
+
+void AdmissionController::maintain_queues() {
+  const Clock::time_point now = Clock::now();
+  for (const std::unique_ptr<AdmissionQueue>& queue : queues_) {
+    queue->maintain(now);
+  }
+  const AdmissionStatistics statistics = get_statistics(CostClass::bulk);
+  get_queue(CostClass::bulk)
+      .set_running_limit(window_.update({.time = now,
+                                         .sent_bytes = sent_bytes_,
+                                         .running_count = statistics.running_count,
+                                         .has_waiters = statistics.queued_count > 0}));
+}
+
+void AdmissionController::report_queue_length(net::Response& response) const {
+  const size_t length = get_statistics(CostClass::bulk).queued_count +
+                        net::HandshakeQueue::get_instance().get_waiter_count();
+  if (length > 0 || response.headers.find(net::kQueueLengthHeader)) {
+    response.headers.set(net::kQueueLengthHeader, std::to_string(length));
+  }
+}
+
 bool AdmissionController::is_busy() const {
-  const AdmissionQueue& queue = *queues_[static_cast<size_t>(CostClass::bulk)];
+  const AdmissionQueue& queue = get_queue(CostClass::bulk);
   const AdmissionStatistics statistics = queue.get_statistics();
   const size_t handshake_count = net::HandshakeQueue::get_instance().get_waiter_count();
   return statistics.admitted_count + statistics.queued_count + handshake_count >=
-         std::max(kMinBusyRequestCount, queue.get_limits().max_running_count / 4);
+         std::max(kMinBusyRequestCount, queue.get_limits().max_running_count);
 }
 
 AdmissionStatistics AdmissionController::get_statistics(CostClass cost_class) const {
-  return queues_[static_cast<size_t>(cost_class)]->get_statistics();
+  return get_queue(cost_class).get_statistics();
+}
+
+AdmissionQueue& AdmissionController::get_queue(CostClass cost_class) const {
+  return *queues_[static_cast<size_t>(cost_class)];
 }
 
 }  // namespace weir::server

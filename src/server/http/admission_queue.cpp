@@ -13,57 +13,123 @@ constexpr std::chrono::seconds kPollInterval{1};
 constexpr std::chrono::seconds kRetryDelay{1};
 constexpr std::chrono::seconds kAdvancingPeriod{10};
 constexpr std::chrono::seconds kMinStalledReadDuration{1};
-// A search visits every holder, so the waiters share one in each such interval.
-constexpr Milliseconds kParkingInterval{100};
+// A check visits every waiter, since each has a new position.
+constexpr Milliseconds kWaiterCheckInterval{450};
 
 }  // namespace
 
-AdmissionQueue::Slot AdmissionQueue::acquire(const Requester& requester,
-                                             const QueuePolicy& policy) {
-  std::unique_lock lock(mutex_);
-  park_stalled_readers();
-  Usage& usage = usage_by_identity_[requester.identity];
-  if (has_free_slot() && !is_at_share(usage)) {
-    return occupy_slot(requester, usage);
+AdmissionQueue::Entry::~Entry() {
+  const std::scoped_lock lock(queue_.mutex_);
+  if (state_ == State::admitted) {
+    queue_.advancing_end_time_ = get_deadline_after(kAdvancingPeriod);
+  } else if (position_ != nullptr) {
+    *position_ = 0;
   }
-  Waiter waiter{requester, usage, policy.has_keepalives, policy.deadline != Deadline::max()};
-  const auto displaced = waiters_.size() < limits_.max_queued_count
-                             ? std::nullopt
-                             : std::optional(find_displaced_waiter(requester, usage));
-  const bool is_retained = displaced && displaced != waiters_.end() &&
-                           (**displaced)->has_keepalives && (**displaced)->is_received;
-  if (displaced == waiters_.end() || (is_retained && !has_overflow_capacity())) {
-    erase_if_unused(requester.identity);
-    refuse();
-  }
-  const auto position = waiters_.insert(waiters_.end(), &waiter);
-  ++usage.queued_count;
-  if (displaced && !is_retained) {
-    dequeue(*displaced);
-  }
-  try {
-    wait_for_decision(waiter, policy, lock);
-  } catch (...) {
-    if (!lock.owns_lock()) {
-      lock.lock();
-    }
-    if (waiter.slot) {
-      free_slot(*waiter.slot);
-    } else if (waiter.is_queued) {
-      dequeue(position);
-    }
-    throw;
-  }
-  if (!waiter.slot) {
-    refuse();
-  }
-  return *waiter.slot;
+  queue_.waiters_.erase(id_);
+  queue_.holders_.erase(id_);
+  queue_.scheduler_.remove(id_);
+  queue_.admit_waiters();
 }
 
-void AdmissionQueue::release(Slot slot) {
+bool AdmissionQueue::Entry::is_queued() const {
+  const std::scoped_lock lock(queue_.mutex_);
+  return state_ == State::queued;
+}
+
+void AdmissionQueue::Entry::wait_for_slot(Deadline deadline,
+                                          const std::function<void()>& on_waiting) {
+  std::unique_lock lock(queue_.mutex_);
+  while (!decided_.wait_until(lock, std::min(deadline, get_deadline_after(kPollInterval)),
+                              [&] { return state_ != State::queued; })) {
+    if (Clock::now() >= deadline) {
+      queue_.decide(*this, State::refused);
+    } else if (on_waiting) {
+      lock.unlock();
+      on_waiting();
+      lock.lock();
+    }
+  }
+  if (state_ == State::out_of_memory) {
+    throw Error(ErrorCode::overloaded, "the server has been out of memory for {}",
+                format_duration(queue_.limits_.max_memory_wait))
+        .with_retry_after(kRetryDelay);
+  }
+  if (state_ == State::refused) {
+    throw Error(ErrorCode::overloaded,
+                "the server is overloaded: {} {} requests are in progress and {} are queued; "
+                "retry after {} s",
+                queue_.holders_.size(), queue_.name_, queue_.waiters_.size(), kRetryDelay.count())
+        .with_retry_after(kRetryDelay);
+  }
+}
+
+void AdmissionQueue::Entry::set_decision_callback(std::function<void()> callback) {
+  const std::scoped_lock lock(queue_.mutex_);
+  on_decision_ = std::move(callback);
+  if (state_ != State::queued) {
+    on_decision_();
+  }
+}
+
+void AdmissionQueue::Entry::set_requester(const Requester* requester) {
+  const std::scoped_lock lock(queue_.mutex_);
+  requester_ = requester;
+}
+
+void AdmissionQueue::Entry::set_running(bool is_running) {
+  const std::scoped_lock lock(queue_.mutex_);
+  queue_.scheduler_.set_running(id_, is_running);
+  queue_.admit_waiters();
+}
+
+std::unique_ptr<AdmissionQueue::Entry> AdmissionQueue::add_entry(const Requester& requester,
+                                                                 const QueuePolicy& policy,
+                                                                 const EntryOptions& options) {
+  auto entry = std::make_unique<Entry>(*this, policy, options);
   const std::scoped_lock lock(mutex_);
-  advancing_end_time_ = get_deadline_after(kAdvancingPeriod);
-  free_slot(slot);
+  admit_waiters();
+  entry->id_ = ++last_id_;
+  entry->requester_ = &requester;
+  entry->initial_paused_duration_ = paused_duration_;
+  waiters_.emplace(entry->id_, entry.get());
+  try {
+    const SlotScheduler::Decision decision =
+        scheduler_.add(entry->id_, requester.identity,
+                       {.start_time = requester.start_time,
+                        .has_stated_age = requester.has_stated_age,
+                        .is_received = requester.is_received(),
+                        .holds_thread = options.holds_thread,
+                        .can_retry = policy.deadline != Deadline::max(),
+                        .has_keepalives = policy.has_keepalives});
+    if (decision.is_admitted) {
+      decide(*entry, Entry::State::admitted);
+    } else if (decision.refused_id) {
+      decide(*waiters_.at(*decision.refused_id), Entry::State::refused);
+    }
+  } catch (const std::bad_alloc&) {
+    decide(*entry, Entry::State::refused);
+  }
+  return entry;
+}
+
+void AdmissionQueue::maintain(Clock::time_point now) {
+  const std::scoped_lock lock(mutex_);
+  const Clock::duration elapsed = now - std::exchange(maintenance_time_, now);
+  paused_duration_ += is_paused_ ? elapsed : Clock::duration();
+  if (scheduler_.are_slots_scarce()) {
+    relieve_stalled_holders();
+  }
+  admit_waiters();  // Nothing signals the end of a wait for memory.
+  if (now >= next_check_time_) {
+    next_check_time_ = now + kWaiterCheckInterval;
+    check_waiters(now);
+  }
+}
+
+void AdmissionQueue::set_running_limit(size_t count) {
+  const std::scoped_lock lock(mutex_);
+  scheduler_.set_running_limit(count);
+  admit_waiters();
 }
 
 bool AdmissionQueue::is_advancing() const {
@@ -71,194 +137,80 @@ bool AdmissionQueue::is_advancing() const {
   return Clock::now() < advancing_end_time_;
 }
 
-void AdmissionQueue::suspend() {
-  const std::scoped_lock lock(mutex_);
-  --running_count_;
-  admit_waiters();
-}
-
-void AdmissionQueue::resume() {
-  const std::scoped_lock lock(mutex_);
-  ++running_count_;
-}
-
 AdmissionStatistics AdmissionQueue::get_statistics() const {
   const std::scoped_lock lock(mutex_);
-  return {running_count_, holders_.size() + parked_.size(), waiters_.size(), refused_count_};
-}
-
-void AdmissionQueue::wait_for_decision(Waiter& waiter, const QueuePolicy& policy,
-                                       std::unique_lock<std::mutex>& lock) {
-  Milliseconds paused_duration{0};
-  while (waiter.is_queued) {
-    if (is_at_share(waiter.usage)) {
-      evict_stalled_upload(holders_, &waiter.requester.identity);
-    } else if (holders_.size() >= limits_.max_admitted_count) {
-      evict_stalled_upload(holders_, nullptr);
-    }
-    if (waiter.decided.wait_until(lock,
-                                  std::min(policy.deadline, get_deadline_after(kPollInterval)),
-                                  [&] { return !waiter.is_queued; })) {
-      return;
-    }
-    if (Clock::now() >= policy.deadline) {
-      refuse();
-    }
-    if (is_paused()) {
-      paused_duration += kPollInterval;
-    }
-    if (paused_duration >= limits_.max_memory_wait) {
-      ++refused_count_;
-      throw Error(ErrorCode::overloaded, "the server has been out of memory for {}",
-                  format_duration(paused_duration))
-          .with_retry_after(kRetryDelay);
-    }
-    park_stalled_readers();
-    admit_waiters();  // Nothing signals the end of a wait for memory.
-    if (policy.on_waiting) {
-      lock.unlock();
-      policy.on_waiting();
-      lock.lock();
-    }
-  }
-}
-
-void AdmissionQueue::park_stalled_readers() {
-  const Clock::time_point now = Clock::now();
-  if (now < next_parking_time_ ||
-      holders_.size() < get_identity_share(limits_.max_admitted_count)) {
-    return;
-  }
-  next_parking_time_ = now + kParkingInterval;
-  for (auto next = holders_.begin();
-       next != holders_.end() && parked_.size() < limits_.max_admitted_count;) {
-    const auto slot = next++;
-    const OutageHandler* const handler = (*slot)->outage_handler;
-    if (handler != nullptr && handler->get_read_duration() >= kMinStalledReadDuration) {
-      parked_.splice(parked_.end(), holders_, slot);
-      parked_slots_.insert(&*slot);
-      remove_from_usage(**slot);
-    }
-  }
-  admit_waiters();
-}
-
-bool AdmissionQueue::is_paused() const {
-  return pauses_for_memory_ && is_committed_work_waiting();
-}
-
-bool AdmissionQueue::has_free_slot() const {
-  return running_count_ < limits_.max_running_count &&
-         holders_.size() < limits_.max_admitted_count && !is_paused();
-}
-
-bool AdmissionQueue::is_at_share(const Usage& usage) const {
-  return usage.admitted_count >= get_identity_share(limits_.max_admitted_count);
-}
-
-AdmissionQueue::Slot AdmissionQueue::occupy_slot(const Requester& requester, Usage& usage) {
-  const auto slot = holders_.insert(holders_.end(), &requester);
-  ++running_count_;
-  ++usage.admitted_count;
-  return slot;
-}
-
-void AdmissionQueue::free_slot(Slot slot) {
-  if (parked_slots_.erase(&*slot) > 0) {
-    parked_.erase(slot);
-  } else {
-    remove_from_usage(**slot);
-    holders_.erase(slot);
-  }
-  --running_count_;
-  admit_waiters();
-}
-
-void AdmissionQueue::remove_from_usage(const Requester& requester) {
-  --usage_by_identity_[requester.identity].admitted_count;
-  erase_if_unused(requester.identity);
+  return {scheduler_.get_running_count(), scheduler_.get_admitted_count(),
+          scheduler_.get_queued_count(), refused_count_};
 }
 
 void AdmissionQueue::admit_waiters() {
-  while (!waiters_.empty() && has_free_slot()) {
-    // A request that has arrived whole cannot stall, so it goes ahead of uploads.
-    const auto position = std::ranges::min_element(waiters_, {}, [](const Waiter* waiter) {
-      return std::tuple(waiter->usage.admitted_count, !waiter->is_received,
-                        waiter->requester.start_time);
-    });
-    Waiter& waiter = **position;
-    if (is_at_share(waiter.usage)) {
-      return;
+  is_paused_ = pauses_for_memory_ && is_committed_work_waiting();
+  scheduler_.set_paused(is_paused_);
+  while (const std::optional<SlotScheduler::RequestId> id = scheduler_.admit_next()) {
+    decide(*waiters_.at(*id), Entry::State::admitted);
+  }
+}
+
+void AdmissionQueue::decide(Entry& entry, Entry::State state) {
+  if (state == Entry::State::admitted) {
+    holders_.insert(waiters_.extract(entry.id_));
+  } else {
+    waiters_.erase(entry.id_);
+    scheduler_.remove(entry.id_);
+    ++refused_count_;
+  }
+  entry.state_ = state;
+  if (entry.position_ != nullptr) {
+    *entry.position_ = 0;
+  }
+  entry.decided_.notify_one();
+  if (entry.on_decision_) {
+    entry.on_decision_();
+  }
+}
+
+void AdmissionQueue::relieve_stalled_holders() {
+  std::vector<std::pair<Clock::duration, const Entry*>> stalled_uploads;
+  for (const auto& [id, entry] : holders_) {
+    const Requester* const requester = entry->requester_;
+    if (requester == nullptr) {
+      continue;
     }
-    waiter.slot = occupy_slot(waiter.requester, waiter.usage);
-    dequeue(position);
-  }
-}
-
-AdmissionQueue::WaiterList::iterator AdmissionQueue::find_displaced_waiter(
-    const Requester& requester, const Usage& usage) {
-  const auto get_rank = [](const Waiter* waiter) {
-    return std::pair(waiter->usage.queued_count, !waiter->is_received);
-  };
-  // Of equal candidates, the newest has lost the least time.
-  const auto candidate = std::max_element(
-      waiters_.rbegin(), waiters_.rend(),
-      [&](const Waiter* left, const Waiter* right) { return get_rank(left) < get_rank(right); });
-  if (candidate == waiters_.rend()) {
-    return waiters_.end();
-  }
-  const bool gives_way = (*candidate)->usage.queued_count > usage.queued_count + 1 ||
-                         (requester.is_received() && !(*candidate)->is_received);
-  return gives_way ? std::prev(candidate.base()) : find_younger_waiter(requester, usage);
-}
-
-AdmissionQueue::WaiterList::iterator AdmissionQueue::find_younger_waiter(const Requester& requester,
-                                                                         const Usage& usage) {
-  auto youngest = waiters_.end();
-  if (!requester.was_refused || !requester.is_received()) {
-    return youngest;
-  }
-  Clock::time_point max_start_time = requester.start_time;
-  for (auto position = waiters_.begin(); position != waiters_.end(); ++position) {
-    const Waiter& waiter = **position;
-    if (waiter.can_retry && !waiter.has_keepalives &&
-        waiter.usage.queued_count >= usage.queued_count &&
-        waiter.requester.start_time > max_start_time) {
-      max_start_time = waiter.requester.start_time;
-      youngest = position;
+    if (requester->outage_handler != nullptr &&
+        requester->outage_handler->get_read_duration() >= kMinStalledReadDuration) {
+      scheduler_.try_park(id);
+    } else if (requester->is_upload_stalled()) {
+      stalled_uploads.emplace_back(requester->body->get_stall_time(), entry);
     }
   }
-  return youngest;
-}
-
-bool AdmissionQueue::has_overflow_capacity() const {
-  return waiters_.size() <
-         limits_.max_queued_count + std::max<size_t>(1, limits_.max_queued_count / 4);
-}
-
-void AdmissionQueue::dequeue(WaiterList::iterator position) {
-  Waiter& waiter = **position;
-  waiters_.erase(position);
-  waiter.is_queued = false;
-  --waiter.usage.queued_count;
-  erase_if_unused(waiter.requester.identity);
-  waiter.decided.notify_one();
-}
-
-void AdmissionQueue::erase_if_unused(const std::string& identity) {
-  const auto entry = usage_by_identity_.find(identity);
-  if (entry->second.admitted_count + entry->second.queued_count == 0) {
-    usage_by_identity_.erase(entry);
+  std::ranges::sort(stalled_uploads, std::greater());
+  size_t evicted_count = 0;
+  for (const auto& [stall_time, entry] : stalled_uploads) {
+    if (evicted_count < scheduler_.count_waiters_behind(entry->id_) &&
+        entry->requester_->body->try_evict()) {
+      ++evicted_count;
+    }
   }
 }
 
-void AdmissionQueue::refuse() {
-  ++refused_count_;
-  throw Error(ErrorCode::overloaded,
-              "the server is overloaded: {} {} requests are in progress and {} are queued; "
-              "retry after {} s",
-              holders_.size(), name_, waiters_.size(), kRetryDelay.count())
-      .with_retry_after(kRetryDelay);
+void AdmissionQueue::check_waiters(Clock::time_point now) {
+  std::vector<std::pair<Entry*, Entry::State>> refusals;
+  size_t position = 0;
+  scheduler_.visit_waiters([&](SlotScheduler::RequestId id) {
+    Entry* const entry = waiters_.at(id);
+    ++position;
+    if (paused_duration_ - entry->initial_paused_duration_ >= limits_.max_memory_wait) {
+      refusals.emplace_back(entry, Entry::State::out_of_memory);
+    } else if (entry->position_ != nullptr) {
+      *entry->position_ = position;
+      if (now >= std::max(entry->deadline_, advancing_end_time_)) {
+        refusals.emplace_back(entry, Entry::State::refused);
+      }
+    }
+  });
+  for (const auto& [entry, state] : refusals) {
+    decide(*entry, state);
+  }
 }
 
 }  // namespace weir::server

@@ -1,24 +1,15 @@
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
-#include <absl/container/node_hash_map.h>
-
+#include <atomic>
 #include <condition_variable>
+#include <map>
+#include <memory>
 #include <mutex>
-#include <optional>
 
 #include "server/http/requester.h"
+#include "server/http/slot_scheduler.h"
 
 namespace weir::server {
-
-struct AdmissionLimits {
-  size_t max_running_count;  // Requests that are computing.
-  // Admitted requests, including those that are blocked on a slow client. It bounds memory.
-  size_t max_admitted_count;
-  size_t max_queued_count;
-  // A queued request is refused once the queue has been paused for memory for this long in total.
-  Milliseconds max_memory_wait = std::chrono::minutes(2);
-};
 
 // How a request waits when no slot is free.
 struct QueuePolicy {
@@ -40,36 +31,67 @@ struct AdmissionStatistics {
   uint64_t refused_count = 0;
 };
 
-// The slots and the queue of one cost class. Thread-safe.
-//
-// A free slot goes to the identity that holds the fewest, then to a request that has arrived whole,
-// and then to the one whose sync started first. No identity holds more than its share of the
-// slots. A waiting request evicts stalled uploads. In a full queue a new request displaces one of
-// an identity that has more of them queued, or, if it has arrived whole, one that has not. If
-// that one has keepalives it stays, and the queue grows past its limit, by at most a quarter.
-// Otherwise a request that was refused before displaces the youngest one whose client retries.
-//
-// When slots are scarce, the queue parks the holders that are stalled in a remote read
-// (util/outage.h). They go on, but hold no slot any more. At most `max_admitted_count` are parked,
-// which bounds memory.
+// Carries out the decisions of one cost class's SlotScheduler. Thread-safe.
 class AdmissionQueue {
  public:
-  using Slot = std::list<const Requester*>::iterator;
+  struct EntryOptions {
+    bool holds_thread = true;  // While it waits.
+    // If set, it receives the entry's position, or zero. Such an entry outlasts the policy's
+    // deadline for as long as the queue advances. It must outlive the entry.
+    std::atomic<size_t>* position = nullptr;
+  };
+
+  // One request, from its arrival to the release of its slot. One thread at a time uses it.
+  class Entry {
+   public:
+    Entry(AdmissionQueue& queue, const QueuePolicy& policy, const EntryOptions& options)
+        : queue_(queue), deadline_(policy.deadline), position_(options.position) {}
+    Entry(Entry&&) = delete;
+    ~Entry();
+
+    bool is_queued() const;
+    // Returns once the entry has a slot. Throws overloaded if it is refused, which it is at once if
+    // it is still queued at `deadline`. Calls `on_waiting`, if set, about once a second.
+    void wait_for_slot(Deadline deadline, const std::function<void()>& on_waiting);
+    // Calls `callback` once the entry is admitted or refused, at once if it has been. It runs under
+    // the queue's mutex.
+    void set_decision_callback(std::function<void()> callback);
+    // Until the next call, the queue evicts `requester` if its upload stalls, and parks it if a
+    // remote read does. It may be null.
+    void set_requester(const Requester* requester);
+    void set_running(bool is_running);
+
+   private:
+    friend class AdmissionQueue;
+    enum class State : uint8_t { queued, admitted, refused, out_of_memory };
+
+    AdmissionQueue& queue_;
+    const Deadline deadline_;
+    std::atomic<size_t>* const position_;
+    // The queue's mutex guards these.
+    SlotScheduler::RequestId id_ = 0;
+    State state_ = State::queued;
+    const Requester* requester_ = nullptr;
+    Clock::duration initial_paused_duration_{};  // The queue's, at the entry's arrival.
+    std::condition_variable decided_;
+    std::function<void()> on_decision_;
+  };
 
   // `name` is for messages, and must outlive the queue.
   // With `pauses_for_memory`, no slot is granted while an admitted read waits for memory.
   AdmissionQueue(std::string_view name, const AdmissionLimits& limits,
                  bool pauses_for_memory = false)
-      : name_(name), limits_(limits), pauses_for_memory_(pauses_for_memory) {}
+      : name_(name), limits_(limits), pauses_for_memory_(pauses_for_memory), scheduler_(limits) {}
 
-  // `requester` must live until release(). Throws overloaded.
-  Slot acquire(const Requester& requester, const QueuePolicy& policy);
-  void release(Slot slot);
+  // The entry is admitted, queued or refused. `requester` is as for Entry::set_requester().
+  std::unique_ptr<Entry> add_entry(const Requester& requester, const QueuePolicy& policy,
+                                   const EntryOptions& options);
 
-  // Between these calls a holder does not count as running. An admitted request never waits again,
-  // so the running count can pass its limit for a while.
-  void suspend();
-  void resume();
+  // Call it several times a second. It evicts stalled uploads for the waiters, parks the holders
+  // that are stalled in a remote read (util/outage.h), publishes positions, and refuses the waiters
+  // that have timed out.
+  void maintain(Clock::time_point now);
+  void set_running_limit(size_t count);
 
   // Whether a request has released its slot in the last few seconds.
   bool is_advancing() const;
@@ -78,54 +100,28 @@ class AdmissionQueue {
   AdmissionStatistics get_statistics() const;
 
  private:
-  struct Usage {
-    size_t admitted_count = 0;
-    size_t queued_count = 0;
-  };
-  struct Waiter {
-    const Requester& requester;
-    Usage& usage;  // Valid while the waiter is queued.
-    const bool has_keepalives;
-    const bool can_retry;  // Whether its client repeats a refused request.
-    const bool is_received = requester.is_received();
-    std::condition_variable decided;
-    std::optional<Slot> slot;
-    bool is_queued = true;
-  };
-  using WaiterList = std::list<Waiter*>;
+  using EntryMap = std::map<SlotScheduler::RequestId, Entry*>;
 
   // These require `mutex_`.
-  void wait_for_decision(Waiter& waiter, const QueuePolicy& policy,
-                         std::unique_lock<std::mutex>& lock);
-  void park_stalled_readers();
-  bool is_paused() const;
-  bool has_free_slot() const;
-  bool is_at_share(const Usage& usage) const;
-  Slot occupy_slot(const Requester& requester, Usage& usage);
-  void free_slot(Slot slot);
-  void remove_from_usage(const Requester& requester);
   void admit_waiters();
-  // Returns the end if no waiter is to be displaced by `requester`.
-  WaiterList::iterator find_displaced_waiter(const Requester& requester, const Usage& usage);
-  WaiterList::iterator find_younger_waiter(const Requester& requester, const Usage& usage);
-  bool has_overflow_capacity() const;
-  void dequeue(WaiterList::iterator position);
-  void erase_if_unused(const std::string& identity);
-  [[noreturn]] void refuse();
+  // Ends the wait of `entry`.
+  void decide(Entry& entry, Entry::State state);
+  void relieve_stalled_holders();
+  void check_waiters(Clock::time_point now);
 
   const std::string_view name_;
   const AdmissionLimits limits_;
   const bool pauses_for_memory_;
   mutable std::mutex mutex_;
-  std::list<const Requester*> holders_;
-  std::list<const Requester*> parked_;
-  // The addresses of the elements of `parked_`.
-  absl::flat_hash_set<const Requester* const*> parked_slots_;
-  Deadline next_parking_time_;
+  SlotScheduler scheduler_;
+  EntryMap waiters_;
+  EntryMap holders_;
+  SlotScheduler::RequestId last_id_ = 0;
+  bool is_paused_ = false;
+  Clock::duration paused_duration_{};  // In total.
+  Clock::time_point maintenance_time_ = Clock::now();
+  Deadline next_check_time_;
   Deadline advancing_end_time_ = Deadline::min();
-  WaiterList waiters_;  // While a slot is free, each of them is at its identity's share.
-  absl::node_hash_map<std::string, Usage> usage_by_identity_;
-  size_t running_count_ = 0;
   uint64_t refused_count_ = 0;
 };
 

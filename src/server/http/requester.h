@@ -3,21 +3,25 @@
 #include <list>
 #include <string>
 
-#include "net/request_body.h"
+#include "net/exchange.h"
 #include "util/outage.h"
 
 namespace weir::server {
 
 // What admission control knows about a request.
 struct Requester {
+  // The arguments must outlive the result.
+  static Requester from_request(net::Request& request, const OutageHandler& outage_handler);
+
   std::string identity;
   net::RequestBody* body = nullptr;               // Null for work that the node does by itself.
   const OutageHandler* outage_handler = nullptr;  // Likewise.
   Clock::time_point start_time = Clock::now();    // Of the sync that the request belongs to.
-  // Whether a node has refused it before. `start_time` is then no later than that refusal.
-  bool was_refused = false;
+  bool has_stated_age = false;                    // Whether its client gave `start_time`.
 
   bool is_received() const { return body == nullptr || body->is_received(); }
+  // Whether its upload has stalled for two seconds or more, so that it may be evicted.
+  bool is_upload_stalled() const;
 };
 
 // The part of `limit` that one identity may hold. It is large, since a whole fleet of build agents
@@ -26,7 +30,7 @@ constexpr uint64_t get_identity_share(uint64_t limit) {
   return limit - (limit / 4);
 }
 
-// Evicts the one of `holders` whose upload has stalled for longest, if that is two seconds or more.
+// Evicts the one of `holders` whose upload has stalled for longest, if any has.
 // With `identity`, it considers only that identity's requests.
 void evict_stalled_upload(const std::list<const Requester*>& holders, const std::string* identity);
 

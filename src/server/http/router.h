@@ -61,6 +61,9 @@ class Router {
   // Runs the first matching route. Throws not_found if there is none.
   void dispatch(net::Request& request, net::Response& response) const;
 
+  // For a handler that outlasts the authorization of its request.
+  const Authorizer& get_authorizer() const { return authorizer_; }
+
   const std::vector<Route>& get_routes() const { return routes_; }
   std::vector<Route>& get_routes() { return routes_; }
 

@@ -143,8 +143,11 @@ void observe_http_server(Metrics& metrics, const net::HttpServer& server) {
   };
   metrics.observe_gauge("weir_http_connections", "Open connections",
                         read(&Statistics::connection_count));
-  metrics.observe_gauge("weir_http_active_requests", "Requests in progress",
+  metrics.observe_gauge("weir_http_active_requests", "Requests in progress on a thread",
                         read(&Statistics::active_request_count));
+  metrics.observe_gauge("weir_http_suspended_requests",
+                        "Watches and queued requests that hold no thread",
+                        read(&Statistics::suspended_request_count));
   metrics.observe_counter("weir_http_requests_total", "Requests from clients and peers",
                           read(&Statistics::request_count));
   metrics.observe_counter("weir_http_refused_requests_total",

@@ -75,6 +75,12 @@ void RequestDispatcher::handle_request(net::Request& request, net::Response& res
     }
     response.headers.set(wire::kBusyHeader, "1");
   }
+  admission_.report_queue_length(response);
+  admission_.run_handler(std::bind_front(&RequestDispatcher::dispatch_request, this), request,
+                         response);
+}
+
+void RequestDispatcher::dispatch_request(net::Request& request, net::Response& response) {
   const Clock::time_point start = Clock::now();
   try {
     router_.dispatch(request, response);
@@ -96,11 +102,12 @@ void RequestDispatcher::invoke_route(const Route& route, net::Request& request,
     throw Error(ErrorCode::permission_denied, "an edge changes nothing without a user's token");
   }
   if (route.pattern.starts_with("/{repository}")) {
-    repository_request_count_.Increment();
+    repository_request_count_.Increment(request.is_resumed ? 0 : 1);
     const std::shared_ptr<prometheus::Counter> source_bytes =
         sites_.start_response(request, response, admission_.is_busy());
     response.on_body_sent = [this, source_bytes](size_t size) {
       repository_sent_bytes_.Increment(size);
+      admission_.record_sent_bytes(size);
       if (source_bytes) {
         source_bytes->Increment(size);
       }
@@ -112,7 +119,8 @@ void RequestDispatcher::invoke_route(const Route& route, net::Request& request,
   // The work behind a call from another node has been admitted there.
   std::optional<AdmissionController::RequestScope> scope;
   if (!is_essential_request(request)) {
-    scope.emplace(admission_, request, response);
+    scope.emplace(admission_, request, response,
+                  /*is_repeatable=*/route.access == Access::read && !route.needs_voter());
     if (route.access == Access::read) {
       AdmissionController::RequestScope::get_outage_wait().set_policy(
           OutageWait::Policy::after_start);

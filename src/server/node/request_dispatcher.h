@@ -26,6 +26,7 @@ class RequestDispatcher {
   void handle_request(net::Request& request, net::Response& response);
 
  private:
+  void dispatch_request(net::Request& request, net::Response& response);
   void invoke_route(const Route& route, net::Request& request, net::Response& response);
   void record_error(const net::Request& request, const Error& error);
 

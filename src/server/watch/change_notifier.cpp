@@ -16,7 +16,7 @@ namespace {
 
 // Bounds the rate of writes to each watcher, however many pushes there are.
 constexpr Milliseconds kSignalInterval{50};
-constexpr Milliseconds kHeartbeatInterval{1'000};
+constexpr Milliseconds kBarrierInterval{1'000};
 // Longer than an election.
 constexpr Milliseconds kBarrierTimeout{2'000};
 // Watchers that become runnable all at once would delay every thread of a push. At this rate they
@@ -84,12 +84,19 @@ class RecentChanges {
 
 }  // namespace
 
-ChangeNotifier::WatchSignal ChangeNotifier::Subscription::wait_for_signal(uint64_t position) {
-  std::unique_lock lock(mutex_);
+void ChangeNotifier::Subscription::request_signal(uint64_t position, Deadline deadline,
+                                                  std::function<void()> callback) {
+  const std::scoped_lock lock(mutex_);
   signal_.position = position;
-  heartbeat_deadline_ = get_deadline_after(kHeartbeatInterval);
-  is_waiting_ = true;
-  signalled_.wait(lock, [&] { return !is_waiting_; });
+  deadline_ = deadline;
+  callback_ = std::move(callback);
+}
+
+std::optional<ChangeNotifier::WatchSignal> ChangeNotifier::Subscription::take_signal() {
+  const std::scoped_lock lock(mutex_);
+  if (std::exchange(callback_, nullptr)) {
+    return std::nullopt;
+  }
   if (!signal_.state) {
     throw Error(ErrorCode::unavailable, "the node cannot reach a quorum");
   }
@@ -140,7 +147,7 @@ bool ChangeNotifier::check_is_current() {
   } catch (const Error&) {
     return false;
   }
-  barrier_deadline_ = get_deadline_after(kHeartbeatInterval);
+  barrier_deadline_ = get_deadline_after(kBarrierInterval);
   return true;
 }
 
@@ -159,20 +166,20 @@ void ChangeNotifier::signal_watchers(const std::stop_token& stop_token) {
     const bool may_match = changes_by_repository.try_emplace(id, *state, id, scanned_position_)
                                .first->second.may_match(subscription->patterns_);
     std::unique_lock lock(subscription->mutex_);
-    if (!subscription->is_waiting_) {
+    if (!subscription->callback_) {
       continue;
     }
     WatchSignal& signal = subscription->signal_;
     if (!may_match && signal.position >= scanned_position_) {
       signal.position = std::max(signal.position, state->get_last_id());
-      if (!wakes_all && start_time < subscription->heartbeat_deadline_) {
+      if (!wakes_all && start_time < subscription->deadline_) {
         continue;
       }
     }
     signal.state = is_current ? state : nullptr;
-    subscription->is_waiting_ = false;
+    const std::function<void()> callback = std::exchange(subscription->callback_, nullptr);
     lock.unlock();
-    subscription->signalled_.notify_one();
+    callback();
     if (++wakeup_count % wakeups_per_pause_ == 0) {
       sleep_unless_stopped(stop_token, kWakeupPause);
     }

@@ -24,19 +24,21 @@ class ChangeNotifier {
     Subscription(replication::RepositoryId repository_id, std::vector<std::string> patterns)
         : repository_id_(repository_id), patterns_(std::move(patterns)) {}
 
-    // Returns when a selected ref may have changed after `position`, and about once a second while
-    // the node is current. Throws unavailable if the node cannot show that it is.
-    WatchSignal wait_for_signal(uint64_t position);
+    // Makes the notifier call `callback` once: when a selected ref may have changed after
+    // `position`, when the node drains or cannot show that it is current, or soon after `deadline`.
+    void request_signal(uint64_t position, Deadline deadline, std::function<void()> callback);
+    // Returns nullopt, and withdraws the request, if the callback has not been called. Throws
+    // unavailable if the node is not current.
+    std::optional<WatchSignal> take_signal();
 
    private:
     friend class ChangeNotifier;
 
     const replication::RepositoryId repository_id_;
     const std::vector<std::string> patterns_;
-    std::condition_variable signalled_;
-    std::mutex mutex_;  // Guards the fields below.
-    bool is_waiting_ = false;
-    Deadline heartbeat_deadline_;
+    std::mutex mutex_;                // Guards the fields below.
+    std::function<void()> callback_;  // Empty unless the watcher waits.
+    Deadline deadline_;
     WatchSignal signal_;  // Its state is null if the node is not current.
   };
 

@@ -1,10 +1,10 @@
 #include "server/watch/routes.h"
 
-#include "platform/age_timer.h"
 #include "platform/random.h"
 #include "replication/model/protection.h"
 #include "replication/model/refs.h"
 #include "server/http/native_pattern.h"
+#include "server/watch/change_cursor.h"
 #include "server/watch/change_notifier.h"
 #include "wire/watch.h"
 #include "wire/watch.pb.h"
@@ -12,135 +12,88 @@
 namespace weir::server {
 namespace {
 
-using replication::RefChangeRecord;
-using replication::State;
+// A watcher's token is checked before each event, and at least this often.
+constexpr Milliseconds kMaxTokenCheckInterval = std::chrono::seconds(10);
+// A client moves to another node after 4 s of silence.
+constexpr Milliseconds kHeartbeatInterval{1500};
 
-// The client authenticates again after each response, so a revoked token ends a watch within this
-// time.
-constexpr std::chrono::seconds kResponseDuration{10};
-// With the longest names, a frame stays below wire::kMaxWatchFrameBytes.
-constexpr size_t kMaxChangesPerFrame = 2'000;
+struct WatchService {
+  WatchService(replication::Replica& node_replica, AdmissionController& node_admission,
+               const Authorizer& node_authorizer, const std::stop_token& drain_token)
+      : replica(node_replica),
+        admission(node_admission),
+        authorizer(node_authorizer),
+        notifier(node_replica, drain_token) {}
 
-void write_frame(Sink& output, const proto::WatchFrame& frame) {
+  replication::Replica& replica;
+  AdmissionController& admission;
+  const Authorizer& authorizer;
+  ChangeNotifier notifier;
+};
+
+Bytes encode_frame(const proto::WatchFrame& frame) {
   Bytes bytes;
   Encoder(bytes).write_fixed(static_cast<uint32_t>(frame.ByteSizeLong()));
   frame.AppendToString(&bytes);
-  output.write(bytes);
-  output.flush();
+  return bytes;
 }
 
-// The position of one watcher in the changes of a repository.
-class ChangeCursor {
+// One open response. Between its events it is suspended, and its keepalives are empty frames.
+class WatchStream : public std::enable_shared_from_this<WatchStream> {
  public:
-  ChangeCursor(replication::RepositoryId repository_id, const proto::WatchRequest& request)
-      : repository_id_(repository_id), request_(request), position_(request.position()) {}
+  // The response must have started with `output`.
+  WatchStream(WatchService& service, std::string repository_name,
+              replication::RepositoryId repository_id, const proto::WatchRequest& query,
+              AdmissionController::EntryPointer slot, Sink& output)
+      : service_(service),
+        repository_name_(std::move(repository_name)),
+        slot_(std::move(slot)),
+        subscription_(service.notifier.add_subscription(
+            repository_id, {query.patterns().begin(), query.patterns().end()})),
+        cursor_(repository_id, query),
+        output_(output) {}
 
-  // A committed change is the same on every node, so `state` may be stale. Throws expired, or
-  // not_found if the repository has been deleted.
-  proto::WatchFrame read_frame(const State& state) {
-    proto::WatchFrame frame;
-    is_at_end_ = true;
-    if (state.get_last_id() >= position_) {
-      add_events(state, frame);
+  // Sends one frame of the events in `state`, and suspends the response if it can go on.
+  void send_events(replication::StatePtr state, net::Response& response) {
+    proto::WatchFrame frame = cursor_.read_frame(*state);
+    state.reset();  // A write can block for long.
+    output_.write(encode_frame(frame));
+    output_.flush();
+    if (service_.notifier.is_draining() || !response.can_suspend()) {
+      return;
     }
-    frame.set_position(position_);
-    return frame;
+    frame.clear_events();
+    response.set_keepalive(encode_frame(frame));
+    const auto resume = response.suspend(std::bind_front(&WatchStream::resume, shared_from_this()));
+    // The jitter keeps watchers that began together from being checked together.
+    const Milliseconds jitter(generate_nonce() % (kMaxTokenCheckInterval.count() / 2));
+    subscription_->request_signal(frame.position(),
+                                  get_deadline_after(kMaxTokenCheckInterval - jitter), resume);
+    if (!cursor_.is_at_end()) {
+      resume();
+    }
   }
-
-  // No selected change may lie between the current position and `position`.
-  void skip_to_position(uint64_t position) { position_ = position; }
-
-  bool is_at_end() const { return is_at_end_; }
 
  private:
-  // The changes below `end_id` that were made under one default branch, that of `repository`.
-  struct Period {
-    uint64_t end_id;
-    uint64_t max_head_change_id;
-    replication::RepositoryRecord repository;
-  };
-
-  // Returns the periods after `position_`, oldest first.
-  std::vector<Period> list_periods(const State& state,
-                                   const replication::RepositoryRecord& repository) const {
-    std::vector<Period> periods;
-    for (auto& former : list_former_default_branches(state, repository_id_, position_)) {
-      periods.push_back({former.end_id, former.max_change_id, repository});
-      periods.back().repository.default_branch = std::move(former.name);
+  void resume(net::Request& request, net::Response& response) {
+    std::optional<ChangeNotifier::WatchSignal> signal = subscription_->take_signal();
+    try {
+      service_.authorizer(request, Access::read, repository_name_);
+    } catch (const Error&) {
+      return;  // The client's next request gets the refusal as a status.
     }
-    periods.push_back({UINT64_MAX, UINT64_MAX, repository});
-    return periods;
+    if (signal && cursor_.is_at_end()) {
+      cursor_.skip_to_position(signal->position);
+    }
+    send_events(signal ? std::move(signal->state) : service_.replica.get_state(), response);
   }
 
-  void add_events(const State& state, proto::WatchFrame& frame) {
-    const replication::RepositoryRecord repository = get_live_repository(state, repository_id_);
-    const uint64_t start_id = get_ref_history_start_id(state, repository_id_);
-    if (position_ != 0 && position_ < start_id) {
-      throw Error(ErrorCode::expired,
-                  "repository {} was created or restored, or the cluster was recovered, after "
-                  "position {}, so its refs may differ with no update to report; list them, and "
-                  "watch from position {}",
-                  repository.name, position_, start_id);
-    }
-    const std::vector<Period> periods = list_periods(state, repository);
-    if (position_ != 0 && has_missed_changes(state, periods)) {
-      throw Error(ErrorCode::expired, "the changes after position {} are past the retention period",
-                  position_);
-    }
-    position_ = std::max(position_, start_id);
-    size_t count = 0;
-    auto period = periods.begin();
-    visit_ref_changes(state, repository_id_, position_, [&](const RefChangeRecord& change) {
-      while (period->end_id < change.id) {
-        ++period;
-      }
-      if (is_selected(period->repository, change.name)) {
-        proto::RefEvent& event = *frame.add_events();
-        event.set_position(change.id);
-        event.set_ref(change.name);
-        event.set_old_id(Bytes(change.old_value.get_bytes()));
-        event.set_new_id(Bytes(change.new_value.get_bytes()));
-        event.set_identity(change.author);
-        event.set_unix_time(change.unix_time);
-      }
-      position_ = change.id;
-      is_at_end_ = ++count < kMaxChangesPerFrame;
-      return is_at_end_;
-    });
-    if (is_at_end_) {
-      position_ = state.get_last_id();
-    }
-  }
-
-  bool has_missed_changes(const State& state, std::span<const Period> periods) const {
-    if (request_.patterns().empty()) {
-      return position_ < get_last_expired_change_id(state, repository_id_);
-    }
-    uint64_t start_id = position_;
-    for (const Period& period : periods) {
-      if (std::ranges::any_of(request_.patterns(), [&](const std::string& pattern) {
-            return (pattern != replication::kDefaultBranchPattern ||
-                    start_id < period.max_head_change_id) &&
-                   has_expired_ref_changes(state, period.repository, pattern, start_id);
-          })) {
-        return true;
-      }
-      start_id = period.end_id;
-    }
-    return false;
-  }
-
-  bool is_selected(const replication::RepositoryRecord& repository, std::string_view name) const {
-    return request_.patterns().empty() ||
-           std::ranges::any_of(request_.patterns(), [&](const std::string& pattern) {
-             return match_ref_pattern(repository, pattern, name);
-           });
-  }
-
-  const replication::RepositoryId repository_id_;
-  const proto::WatchRequest& request_;
-  uint64_t position_;
-  bool is_at_end_ = true;
+  WatchService& service_;
+  const std::string repository_name_;
+  const AdmissionController::EntryPointer slot_;
+  const std::shared_ptr<ChangeNotifier::Subscription> subscription_;
+  ChangeCursor cursor_;
+  Sink& output_;
 };
 
 proto::WatchRequest read_watch_request(net::Request& request) {
@@ -153,11 +106,10 @@ proto::WatchRequest read_watch_request(net::Request& request) {
   return query;
 }
 
-// A watcher holds no state while it writes, since that can block for long.
-void serve_watch(replication::Replica& replica, AdmissionController& admission,
-                 ChangeNotifier& notifier, net::Request& request, net::Response& response) {
+void serve_watch(WatchService& service, net::Request& request, net::Response& response) {
   const proto::WatchRequest query = read_watch_request(request);
-  const auto ticket = admission.admit(CostClass::watch);
+  AdmissionController::EntryPointer slot = service.admission.admit_detached(CostClass::watch);
+  replication::Replica& replica = service.replica;
   replica.require_format_level(2, "a watch");
   replication::StatePtr state = replica.read_current_state();
   const replication::RepositoryId id =
@@ -171,50 +123,29 @@ void serve_watch(replication::Replica& replica, AdmissionController& admission,
   if (!query.has_position()) {
     proto::WatchFrame frame;
     frame.set_position(state->get_last_id());
-    write_frame(response.start_stream(wire::kContentType), frame);
+    response.send(wire::kContentType, encode_frame(frame));
     return;
   }
-  const auto subscription =
-      notifier.add_subscription(id, {query.patterns().begin(), query.patterns().end()});
-  const AgeTimer timer;
-  ChangeCursor cursor(id, query);
-  proto::WatchFrame frame = cursor.read_frame(*replica.get_state());
-  state.reset();
-  Sink& output = response.start_stream(wire::kContentType);
-  // The jitter keeps watchers that began together from asking again together.
-  const Deadline deadline = get_deadline_after(
-      kResponseDuration -
-      Milliseconds(generate_nonce() % (Milliseconds(kResponseDuration).count() / 2)));
-  for (Clock::time_point write_time; Clock::now() < deadline && !notifier.is_draining();) {
-    if (!frame.events().empty() || Clock::now() - write_time > Milliseconds(500)) {
-      write_frame(output, frame);
-      write_time = Clock::now();
-    }
-    if (cursor.is_at_end()) {
-      const ChangeNotifier::WatchSignal signal = subscription->wait_for_signal(frame.position());
-      cursor.skip_to_position(signal.position);
-      frame = cursor.read_frame(*signal.state);
-    } else {
-      frame = cursor.read_frame(*replica.get_state());
-    }
-    // After a suspension of the machine, the token must be checked before another event is sent.
-    if (!frame.events().empty() && timer.get_age() > kResponseDuration) {
-      return;
-    }
+  if (!response.can_suspend()) {
+    throw Error(ErrorCode::overloaded,
+                "the node is stopping, or has no connection left for a watch");
   }
-  write_frame(output, frame);
+  response.keepalive_interval = kHeartbeatInterval;
+  std::make_shared<WatchStream>(service, request.get_parameter("repository"), id, query,
+                                std::move(slot), response.start_stream(wire::kContentType))
+      ->send_events(std::move(state), response);
 }
 
 }  // namespace
 
 void register_watch_routes(Router& router, replication::Replica& replica,
                            AdmissionController& admission, const std::stop_token& drain_token) {
-  const auto notifier = std::make_shared<ChangeNotifier>(replica, drain_token);
-  router.add_route(
-      {"POST", make_native_pattern(wire::kWatchEndpoint), Access::read,
-       [&replica, &admission, notifier](net::Request& request, net::Response& response) {
-         serve_watch(replica, admission, *notifier, request, response);
-       }});
+  const auto service =
+      std::make_shared<WatchService>(replica, admission, router.get_authorizer(), drain_token);
+  router.add_route({"POST", make_native_pattern(wire::kWatchEndpoint), Access::read,
+                    [service](net::Request& request, net::Response& response) {
+                      serve_watch(*service, request, response);
+                    }});
 }
 
 }  // namespace weir::server

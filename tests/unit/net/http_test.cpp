@@ -177,6 +177,90 @@ TEST_F(HttpTest, StopCompletesRequestInProgress) {
   EXPECT_THAT([&] { client_.send({.url = get_url()}); }, ThrowsError(ErrorCode::unavailable));
 }
 
+TEST_F(HttpTest, SuspendedResponseHoldsNoThreadAndReportsItsPosition) {
+  std::promise<std::function<void()>> resumer;
+  start_server([&](Request& request, Response& response) {
+    EXPECT_EQ(request.read_body(kKibibyte), "body");
+    response.queue_position = 7;
+    resumer.set_value(response.suspend(echo_body));
+  });
+  std::vector<uint64_t> positions;
+  const auto resume_once = [&](uint64_t position) {
+    positions.push_back(position);
+    if (positions.size() == 1) {
+      while (server_->get_statistics().suspended_request_count == 0) {
+        std::this_thread::yield();
+      }
+      EXPECT_EQ(server_->get_statistics().active_request_count, 0);
+      resumer.get_future().get()();
+    }
+  };
+  const ClientResponse response =
+      client_.send({.method = "POST",
+                    .url = get_url(),
+                    .headers = {{kAcceptDelayHeader, kAcceptPositionsValue}},
+                    .body = "body",
+                    .on_queued = resume_once});
+  EXPECT_EQ(response.body, "body");
+  EXPECT_THAT(positions, testing::AllOf(testing::Not(testing::IsEmpty()), testing::Each(7)));
+  EXPECT_EQ(server_->get_statistics().request_count, 1);
+}
+
+TEST_F(HttpTest, ResumptionBeforeTheHandlerReturnsIsNotLost) {
+  constexpr int kRunCount = 200;
+  int run_count = 0;
+  const Handler handler = [&](Request& request, Response& response) {
+    EXPECT_EQ(request.is_resumed, run_count > 0);
+    if (++run_count < kRunCount) {
+      response.suspend(handler)();
+    }
+  };
+  start_server(handler);
+  client_.send({.url = get_url()});
+  server_.reset();
+  EXPECT_EQ(run_count, kRunCount);
+}
+
+TEST_F(HttpTest, ContinuationIsDestroyedWhenItsClientLeaves) {
+  std::stop_source cancellation;
+  std::promise<void> destroyed;
+  start_server([&](Request&, Response& response) {
+    const std::shared_ptr<void> guard(nullptr, [&](void*) { destroyed.set_value(); });
+    response.suspend([guard](Request&, Response&) { ADD_FAILURE() << "the continuation ran"; });
+    cancellation.request_stop();
+  });
+  EXPECT_THAT([&] { client_.send({.url = get_url(), .stop_token = cancellation.get_token()}); },
+              ThrowsError(ErrorCode::unavailable, "cancelled"));
+  destroyed.get_future().get();
+  server_.reset();
+}
+
+TEST_F(HttpTest, StopResumesASuspendedResponse) {
+  std::latch suspended(1);
+  start_server([&](Request&, Response& response) {
+    response.suspend([](Request&, Response& same_response) {
+      same_response.send(kTextContentType, same_response.can_suspend() ? "serving" : "stopping");
+    });
+    suspended.count_down();
+  });
+  auto response = std::async([&] { return client_.send({.url = get_url()}); });
+  suspended.wait();
+  server_->stop(get_deadline_after(std::chrono::minutes(1)));
+  EXPECT_EQ(response.get().body, "stopping");
+}
+
+TEST(DelayedHeaderTest, OnlyAPositionExtendsTheTimeout) {
+  const Milliseconds expired(-1);
+  MemorySource queued("queued 2\nqueued 1\n204\n\n");
+  EXPECT_EQ(DelayedHeader::read(queued, expired).status, 204);
+  MemorySource silent("queued 1\n\n204\n\n");
+  EXPECT_THAT([&] { DelayedHeader::read(silent, expired); },
+              ThrowsError(ErrorCode::unavailable, "only keepalives"));
+  MemorySource malformed("queued first\n204\n\n");
+  EXPECT_THAT([&] { DelayedHeader::read(malformed, expired); },
+              ThrowsError(ErrorCode::unavailable, "malformed"));
+}
+
 TEST(HeadersTest, RejectsLineBreaks) {
   EXPECT_THAT([] { Headers().set("A", "b\r\nC: d"); }, ThrowsError(ErrorCode::invalid_input));
 }

@@ -2,7 +2,11 @@
 
 #include <gtest/gtest.h>
 
+#include <future>
 #include <map>
+#include <set>
+
+#include "client/transport/sync_timer.h"
 
 namespace weir::client {
 namespace {
@@ -11,6 +15,50 @@ std::string select_url(NodeSet& nodes, std::optional<uint64_t> affinity) {
   const NodeIndex node = nodes.acquire(affinity, {}).value();
   nodes.release(node);
   return nodes.get_url(node);
+}
+
+TEST(NodeSetTest, AfterAReportedQueueBulkRequestsWaitOnceAtEachOfThreeNodes) {
+  NodeSet nodes;
+  nodes.add_nodes({"a", "b", "c", "d", "e"});
+  nodes.record_queue_length(/*node=*/0, /*length=*/100);
+  std::set<NodeIndex> used_nodes;
+  for (int index = 0; index < 3; ++index) {
+    used_nodes.insert(nodes.acquire_bulk(/*affinity=*/7, {}, {}).value());
+  }
+  EXPECT_EQ(used_nodes, (std::set<NodeIndex>{0, 1, 2}));
+  EXPECT_EQ(select_url(nodes, std::nullopt), "a") << "a small request does not wait";
+
+  auto next_node = std::async([&] { return nodes.acquire_bulk(/*affinity=*/7, {}, {}); });
+  nodes.release_bulk(1);
+  EXPECT_EQ(next_node.get(), 1);
+  next_node = std::async([&] { return nodes.acquire_bulk(/*affinity=*/7, {3, 4}, {}); });
+  nodes.record_queue_length(/*node=*/2, /*length=*/0);
+  EXPECT_EQ(next_node.get(), 2);
+}
+
+TEST(NodeSetTest, AQueueOfTheClientsOwnRequestsSetsNoLimit) {
+  NodeSet nodes;
+  nodes.add_nodes({"a"});
+  for (size_t count = 1; count <= 32; ++count) {
+    EXPECT_EQ(nodes.acquire_bulk(std::nullopt, {}, {}), 0);
+    nodes.record_queue_length(/*node=*/0, /*length=*/count);
+  }
+}
+
+TEST(SyncTimerTest, OnlyALongPauseWithNoDownloadStartsAnotherSync) {
+  SyncTimer timer;
+  const Clock::time_point start_time;
+  Clock::time_point now = start_time;
+  EXPECT_EQ(timer.begin_download({now}).time, start_time);
+  now += 10 * SyncTimer::kMaxPause;
+  EXPECT_EQ(timer.begin_download({now}).time, start_time);
+  timer.end_download(now);
+  timer.end_download(now);
+  now += SyncTimer::kMaxPause;
+  EXPECT_EQ(timer.begin_download({now}).time, start_time);
+  timer.end_download(now);
+  now += 2 * SyncTimer::kMaxPause;
+  EXPECT_EQ(timer.begin_download({now}).time, now);
 }
 
 TEST(NodeSetTest, AffinityIsBalancedAndIndependentOfTheOrderOfDiscovery) {

@@ -143,7 +143,8 @@ TEST(RemoteTest, TheDownloadsOfALargeTransferTakeTurnsAfterRefusals) {
   std::array<std::atomic<int>, kThreadCount> attempt_counts{};
   std::atomic<int> running_count = 0;
   std::atomic<int> overlap_count = 0;
-  const FakeNode node([&](std::string_view, ByteView body, net::Response&) {
+  const FakeNode node([&](std::string_view, ByteView body, net::Response& response) {
+    response.headers.set(net::kQueueLengthHeader, "100");
     if (++attempt_counts.at(body.size() - 1) <= 2) {
       throw Error(ErrorCode::overloaded, "refused by the test");
     }
