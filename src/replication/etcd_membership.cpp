@@ -12,6 +12,7 @@ namespace {
 
 // From the addition of a learner until its voter reports that it runs.
 constexpr Milliseconds kLearnerStartTimeout{1'500};
+constexpr Milliseconds kReplacementRecordTimeout{4'000};
 
 const EtcdMember* find_etcd_member(const std::vector<EtcdMember>& members, const Member& voter) {
   const auto member = std::ranges::find(members, voter.etcd_peer_url, &EtcdMember::peer_url);
@@ -100,7 +101,7 @@ void remove_stopped_learner(EtcdClient& etcd, VoterClient& peers, const EtcdMemb
 
 }  // namespace
 
-std::vector<EtcdMember> replace_etcd_member(EtcdClient& etcd, VoterClient& peers,
+std::vector<EtcdMember> replace_etcd_member(EtcdClient& etcd, VoterClient& peers, Replica& replica,
                                             const Member& voter) {
   const Membership membership = peers.get_membership();
   const Member* listed = membership.find_member(voter.name);
@@ -110,7 +111,7 @@ std::vector<EtcdMember> replace_etcd_member(EtcdClient& etcd, VoterClient& peers
                 "the cluster has no voter {} with etcd peer URL {}; see `weir admin member add`",
                 quote_text(voter.name), quote_text(voter.etcd_peer_url));
   }
-  const std::vector<EtcdMember> members = etcd.list_members();
+  const std::vector<EtcdMember> members = etcd.list_current_members({});
   for (const EtcdMember& member : members) {
     if (member.is_learner && member.peer_url != voter.etcd_peer_url) {
       remove_stopped_learner(etcd, peers, member);
@@ -118,6 +119,12 @@ std::vector<EtcdMember> replace_etcd_member(EtcdClient& etcd, VoterClient& peers
   }
   if (const EtcdMember* member = find_etcd_member(members, voter)) {
     etcd.remove_member(member->id);
+  }
+  // The level is read after the removal, so that the old member has qualified for no epoch without
+  // this change (peer/staged_heads.h).
+  if (get_format_level(*replica.read_current_state(kReplacementRecordTimeout)) >=
+      RecordVoterReplacement::kFormatLevel) {
+    replica.submit(RecordVoterReplacement{}, kReplacementRecordTimeout);
   }
   spdlog::info("adding voter {} to etcd as a learner", voter.name);
   return etcd.add_learner(voter.etcd_peer_url);
@@ -156,7 +163,7 @@ bool reconcile_etcd_members(EtcdClient& etcd, VoterClient& peers, Replica& repli
     return true;
   }
   const Membership membership = get_membership(*replica.read_current_state());
-  const std::vector<EtcdMember> members = etcd.list_members();
+  const std::vector<EtcdMember> members = etcd.list_current_members(stop_token);
   // A removal throws while it waits for a promotion, so it comes last.
   std::vector<Member> voters = membership.list_voters();
   std::ranges::stable_partition(

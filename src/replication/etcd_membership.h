@@ -11,7 +11,7 @@ namespace weir::replication {
 // Removes the etcd member at the peer URL of `voter`, if there is one, and adds a learner there.
 // Returns all members. Throws not_found unless the current membership lists `voter`, and conflict
 // while another learner is catching up. A learner that does not run is removed.
-std::vector<EtcdMember> replace_etcd_member(EtcdClient& etcd, VoterClient& peers,
+std::vector<EtcdMember> replace_etcd_member(EtcdClient& etcd, VoterClient& peers, Replica& replica,
                                             const Member& voter);
 
 // On the leader: hands over to the first of `candidates` that votes, if there is one.

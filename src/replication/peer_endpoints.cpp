@@ -36,6 +36,10 @@ LogPosition answer_call(const PeerContext& context, const ReadMemberHeadCall& /*
   return context.majority_log.read_member_head(get_deadline_after(kCallTimeout));
 }
 
+LogPosition answer_call(const PeerContext& context, const ReadStagedHeadCall& call) {
+  return context.majority_log.get_staged_head(call);
+}
+
 LogPosition answer_call(const PeerContext& context, const ReadRecordedPositionCall& call) {
   return context.position_file.get_recorded_position({call.history_id});
 }
@@ -91,7 +95,7 @@ uint64_t answer_call(const PeerContext& context, const ReadReachableCountCall& /
 
 std::vector<EtcdMember> answer_call(const PeerContext& context, const ReplaceVoterCall& call) {
   context.replica.read_current_state(kEntryPollTimeout);
-  return replace_etcd_member(context.etcd, context.peers, call.voter);
+  return replace_etcd_member(context.etcd, context.peers, context.replica, call.voter);
 }
 
 Empty answer_call(const PeerContext& context, const AnnounceReplacementCall& call) {
@@ -146,6 +150,7 @@ std::vector<PeerEndpoint> make_voter_endpoints(const PeerContext& context) {
           make_endpoint<ReadClusterIdCall>(context),
           make_endpoint<ReadLogClusterIdCall>(context),
           make_endpoint<ReadMemberHeadCall>(context),
+          make_endpoint<ReadStagedHeadCall>(context),
           make_endpoint<ReadRecordedPositionCall>(context),
           make_endpoint<ConfirmHistoryCall>(context),
           make_endpoint<ConfirmEntriesCall>(context),

@@ -126,7 +126,8 @@ class Replica::Implementation {
     };
     return std::make_unique<MajorityLog>(
         options.self.name, *etcd, applied_state, peers, *position_file,
-        MajorityLog::Callbacks{update_marker, [this] { supervisor->report_corruption(); }});
+        MajorityLog::Callbacks{update_marker, [this] { supervisor->report_corruption(); },
+                               [this] { return supervisor->has_probed_quorum(); }});
   }
 
   LogFollower::Callbacks make_follower_callbacks() {
@@ -395,6 +396,17 @@ ReplicaStatus Replica::get_status() const {
           .has_joined = self != nullptr && self->phase == MemberPhase::active &&
                         (!parts.supervisor || parts.supervisor->is_trusted()),
           .problem = parts.get_problem()};
+}
+
+BarrierCounts Replica::get_barrier_counts() const {
+  const MajorityLog* log = implementation_->majority_log.get();
+  return log == nullptr
+             ? BarrierCounts{}
+             : BarrierCounts{log->get_staged_round_count(), log->get_proposed_round_count()};
+}
+
+bool Replica::has_probed_quorum() const {
+  return implementation_->supervisor && implementation_->supervisor->has_probed_quorum();
 }
 
 const ReplicaOptions& Replica::get_options() const {

@@ -21,6 +21,12 @@ struct ReplicaStatus {
   std::string problem;
 };
 
+// How many rounds of a voter's read barriers have succeeded.
+struct BarrierCounts {
+  uint64_t staged_round_count = 0;    // With no sync.
+  uint64_t proposed_round_count = 0;  // Through Raft proposals.
+};
+
 // A route that other nodes call. Only cluster members may reach it.
 struct PeerEndpoint {
   std::string method;
@@ -72,6 +78,9 @@ class Replica final : public ReplicatedLog {
   // On an edge: whether that voter has lately been much slower than another.
   bool is_voter_slow(const std::string& name) const;
   ReplicaStatus get_status() const;
+  BarrierCounts get_barrier_counts() const;
+  // A hint that costs no round trip: whether this is a voter whose latest probe found a quorum.
+  bool has_probed_quorum() const;
 
  private:
   StatePtr pass_read_barrier(Milliseconds timeout) override;

@@ -286,6 +286,11 @@ std::vector<EtcdMember> EtcdClient::list_members() {
       call_gateway(http_, url_ + "cluster/member/list", Json::object(), get_control_deadline()));
 }
 
+std::vector<EtcdMember> EtcdClient::list_current_members(const std::stop_token& stop_token) {
+  read_head(get_control_deadline(), stop_token);
+  return list_members();
+}
+
 std::vector<EtcdMember> EtcdClient::add_learner(const std::string& peer_url) {
   return parse_members(call_gateway(http_, url_ + "cluster/member/add",
                                     {{"peerURLs", Json::array({peer_url})}, {"isLearner", true}},

@@ -71,8 +71,10 @@ class EtcdClient final : public Log {
   bool is_leader(const std::stop_token& stop_token) { return read_status(stop_token).is_leader; }
   void transfer_leadership(uint64_t member_id);
 
-  // As this member has applied them. A preceding read_head() makes the list current.
+  // As this member has applied them.
   std::vector<EtcdMember> list_members();
+  // Includes every change that was committed before the call.
+  std::vector<EtcdMember> list_current_members(const std::stop_token& stop_token);
   // Returns all members, including the new one.
   std::vector<EtcdMember> add_learner(const std::string& peer_url);
   // Fails until the learner has nearly caught up.

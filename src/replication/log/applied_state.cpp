@@ -79,6 +79,7 @@ void AppliedState::discard_staged() {
   }
   staged_position_ = position_;
   staged_state_ = state_;
+  ++discard_count_;
 }
 
 std::optional<uint64_t> AppliedState::find_checksum(Sequence sequence) const {
@@ -120,6 +121,7 @@ void AppliedState::install(State snapshot) {
     checksums_.swap(checksums);
     entries_.clear();
     entry_bytes_ = 0;
+    ++discard_count_;
   }
   changed_.notify_all();
   staged_.notify_all();
@@ -133,6 +135,11 @@ StatePtr AppliedState::get() const {
 StatePtr AppliedState::get_staged() const {
   const std::scoped_lock lock(mutex_);
   return staged_state_;
+}
+
+AppliedView AppliedState::get_view() const {
+  const std::scoped_lock lock(mutex_);
+  return {state_, staged_state_, discard_count_};
 }
 
 std::optional<StagedState> AppliedState::wait_for_staged_state(

@@ -23,6 +23,14 @@ struct StagedState {
   EntryChecksums entries;  // From the last published entry on, as far as they are kept.
 };
 
+// An AppliedState at one moment.
+struct AppliedView {
+  StatePtr published;
+  StatePtr staged;
+  // While it stays the same, no staged entry is discarded.
+  uint64_t discard_count = 0;
+};
+
 // The newest state of this node, and the entries that led to it most recently. An entry is first
 // staged, which readers of the state do not see, and then published.
 // One thread calls stage(), discard_staged() and install(); the other methods are thread-safe.
@@ -43,6 +51,7 @@ class AppliedState {
   // The published state.
   StatePtr get() const;
   StatePtr get_staged() const;
+  AppliedView get_view() const;
 
   // Waits until the staged state is ahead of the published one. Empty upon a stop request.
   std::optional<StagedState> wait_for_staged_state(const std::stop_token& stop_token) const;
@@ -84,6 +93,7 @@ class AppliedState {
   std::deque<Bytes> entries_;       // Those after `base_position_`, up to `staged_position_`.
   LogPosition base_position_;
   uint64_t entry_bytes_ = 0;
+  uint64_t discard_count_ = 0;
   bool is_closed_ = false;
 };
 

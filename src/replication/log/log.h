@@ -19,7 +19,7 @@ class Log {
   // Returns when `entry` is synced on a majority. After an exception it may still be appended.
   virtual void append(ByteView entry, Deadline deadline, const std::stop_token& stop_token) = 0;
 
-  // Linearizable: the result is not before any entry that was committed when the call began.
+  // Linearizable: the result is not before any entry that a node had published when the call began.
   virtual LogPosition read_head(Deadline deadline, const std::stop_token& stop_token) = 0;
   // The same, for a caller whose read_head() is late. It neither waits for that call nor shares its
   // route. One thread at a time may call it, and only if can_hedge_reads().

@@ -86,6 +86,7 @@ const CommandTable& get_command_table() {
       make_row<RecordDamagedUpload>(),
       make_row<RecordSecondWriter>(),
       make_row<RecordUpload>(),
+      make_row<RecordVoterReplacement>(),
       make_row<ReleaseLocks>(),
       make_row<ReleasePins>(),
       make_row<ReleaseUploads>(),

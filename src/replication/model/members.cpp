@@ -26,6 +26,14 @@ void check_no_collision(const Member& added, const Member& other) {
   }
 }
 
+void change_membership(State& state, Membership membership) {
+  const std::vector<Member> previous_voters = get_membership(state).list_voters();
+  put_membership(state, std::move(membership));
+  if (get_membership(state).list_voters() != previous_voters) {
+    record_voter_change(state);
+  }
+}
+
 }  // namespace
 
 std::string_view to_string(Role role) {
@@ -57,6 +65,17 @@ std::vector<Member> Membership::list_voters() const {
 std::vector<Member> Membership::list_active_voters() const {
   std::vector<Member> voters = list_voters();
   std::erase_if(voters, [](const Member& voter) { return voter.phase != MemberPhase::active; });
+  return voters;
+}
+
+std::vector<Member> Membership::list_confirming_voters() const {
+  std::vector<Member> voters = list_active_voters();
+  for (const MemberPhase phase : {MemberPhase::leaving, MemberPhase::joining}) {
+    const auto voter = std::ranges::find(members, phase, &Member::phase);
+    if (voter != members.end() && voters.size() % 2 == 0) {
+      voters.push_back(*voter);
+    }
+  }
   return voters;
 }
 
@@ -92,7 +111,7 @@ Empty AddMember::apply(State& state) const {
     if (is_identical && get_format_level(state) >= kRemovalCancellationFormatLevel) {
       std::ranges::find(membership.members, member.name, &Member::name)->phase =
           MemberPhase::joining;
-      put_membership(state, std::move(membership));
+      change_membership(state, std::move(membership));
       return {};
     }
     throw Error(ErrorCode::conflict, "the name {} belongs to the {} {} at {}",
@@ -105,7 +124,7 @@ Empty AddMember::apply(State& state) const {
   membership.members.push_back(member);
   membership.members.back().phase =
       member.role == Role::voter ? MemberPhase::joining : MemberPhase::active;
-  put_membership(state, std::move(membership));
+  change_membership(state, std::move(membership));
   return {};
 }
 
@@ -117,7 +136,7 @@ Empty RemoveMember::apply(State& state) const {
   }
   if (member->role == Role::edge) {
     membership.members.erase(member);
-    put_membership(state, std::move(membership));
+    change_membership(state, std::move(membership));
     return {};
   }
   for (const Member& other : membership.members) {
@@ -129,7 +148,7 @@ Empty RemoveMember::apply(State& state) const {
   if (membership.list_active_voters().empty()) {
     throw Error(ErrorCode::conflict, "{} is the last active voter", quote_text(name));
   }
-  put_membership(state, std::move(membership));
+  change_membership(state, std::move(membership));
   return {};
 }
 
@@ -144,7 +163,12 @@ Empty CompleteMemberChange::apply(State& state) const {
   } else {
     member->phase = MemberPhase::active;
   }
-  put_membership(state, std::move(membership));
+  change_membership(state, std::move(membership));
+  return {};
+}
+
+Empty RecordVoterReplacement::apply(State& state) const {
+  record_voter_change(state);
   return {};
 }
 

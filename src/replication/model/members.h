@@ -43,6 +43,13 @@ struct Membership {
   std::vector<Member> list_voters() const;
   // The active voters. Data is durable when a majority of them has synced it.
   std::vector<Member> list_active_voters() const;
+  // The voters of which a majority confirms entries and heads (peer/majority_log.h).
+  //
+  // etcd may count a voter that is joining or leaving. Beside an even number of active voters, one
+  // such voter does not raise the majority, so it is listed too. Each majority of this list shares
+  // a voter with each majority of etcd's members, and with each majority of the voters before a
+  // single one began to join or leave.
+  std::vector<Member> list_confirming_voters() const;
 
   static auto get_fields(auto& self) { return std::tie(self.version, self.members); }
 };
@@ -102,6 +109,15 @@ struct CompleteMemberChange {
 
   Empty apply(State& state) const;
   static auto get_fields(auto& self) { return std::tie(self.name, self.phase); }
+};
+
+// Records that a voter's etcd member has been removed, and is about to be replaced. It only counts
+// as a voter change (peer/staged_heads.h).
+struct RecordVoterReplacement : Empty {
+  static constexpr std::string_view kName = "record_voter_replacement";
+  static constexpr FormatLevel kFormatLevel = kVoterChangeFormatLevel;
+
+  Empty apply(State& state) const;
 };
 
 }  // namespace weir::replication

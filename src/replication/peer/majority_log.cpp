@@ -9,6 +9,9 @@ namespace {
 
 constexpr std::chrono::seconds kComparisonInterval{2};
 constexpr std::chrono::seconds kComparisonTimeout{2};
+constexpr Milliseconds kQualificationInterval{200};
+// Long enough for slow disks, and less than the stall timeout of a call between nodes.
+constexpr std::chrono::seconds kQualificationTimeout{7};
 constexpr Milliseconds kConfirmationTimeout = 3 * kEntryPollTimeout;
 // From this level on every voter has the routes, so a status 404 comes from another program.
 constexpr FormatLevel kConfirmationFormatLevel = 4;
@@ -25,6 +28,8 @@ MajorityLog::MajorityLog(std::string voter_name, Log& member_log, AppliedState& 
       callbacks_(std::move(callbacks)),
       comparison_task_("head comparison", kComparisonInterval,
                        std::bind_front(&MajorityLog::compare_heads, this)),
+      qualification_task_("head qualification", kQualificationInterval,
+                          std::bind_front(&MajorityLog::renew_qualification, this)),
       publication_thread_([this](const std::stop_token& stop_token) {
         repeat_until_stopped("log publication", stop_token,
                              [&] { publish_staged_entries(stop_token); });
@@ -40,22 +45,10 @@ void MajorityLog::follow(const LogPosition& position, EntryVisitor visitor,
 }
 
 // The voters of the published state may all have been removed by the staged entries.
-//
-// etcd may count a voter that is joining or leaving. Beside an even number of active voters, one
-// such voter does not raise the majority, so it is asked too. Each majority of etcd's members still
-// shares a voter with each majority of this list.
-std::vector<Member> MajorityLog::list_confirming_voters() const {
-  const Membership staged = get_membership(*applied_state_.get_staged());
+std::vector<Member> MajorityLog::list_confirming_voters(const State& staged_state) const {
+  const Membership staged = get_membership(staged_state);
   const Membership known = peers_.get_membership();
-  const Membership& membership = staged.version > known.version ? staged : known;
-  std::vector<Member> voters = membership.list_active_voters();
-  for (const MemberPhase phase : {MemberPhase::leaving, MemberPhase::joining}) {
-    const auto voter = std::ranges::find(membership.members, phase, &Member::phase);
-    if (voter != membership.members.end() && voters.size() % 2 == 0) {
-      voters.push_back(*voter);
-    }
-  }
-  return voters;
+  return (staged.version > known.version ? staged : known).list_confirming_voters();
 }
 
 template <typename Call>
@@ -75,17 +68,87 @@ std::optional<typename Call::Response> MajorityLog::call_voter(const Member& vot
 
 LogPosition MajorityLog::read_head(Deadline deadline, const std::stop_token& stop_token) {
   const std::scoped_lock lock(head_mutex_);
-  return poll_heads(head_poll_, deadline, stop_token);
+  if (const std::optional<LogPosition> head = try_poll_staged_heads(deadline, stop_token)) {
+    ++staged_round_count_;
+    return *head;
+  }
+  const LogPosition head = poll_proposed_heads(proposed_poll_, deadline, stop_token);
+  ++proposed_round_count_;
+  return head;
 }
 
 LogPosition MajorityLog::read_head_hedged(Deadline deadline, const std::stop_token& stop_token) {
-  return poll_heads(hedge_poll_, deadline, stop_token);
+  const LogPosition head = poll_proposed_heads(hedge_poll_, deadline, stop_token);
+  ++proposed_round_count_;
+  return head;
 }
 
-LogPosition MajorityLog::poll_heads(VoterPoll& poll, Deadline deadline,
-                                    const std::stop_token& stop_token) {
+std::optional<StagedHead> MajorityLog::find_staged_head(const AppliedView& view) const {
+  const std::optional<StagedHead> head = qualification_.find_head(view);
+  return head && callbacks_.has_quorum() ? head : std::nullopt;
+}
+
+LogPosition MajorityLog::get_staged_head(const ReadStagedHeadCall& call) const {
+  const std::optional<StagedHead> head = find_staged_head(applied_state_.get_view());
+  if (!head || head->epoch != call.epoch || call.voter_name != voter_name_) {
+    throw Error(ErrorCode::unavailable, "voter {} is not qualified for the caller's epoch",
+                voter_name_);
+  }
+  position_file_.check_member_head(head->position);
+  return head->position;
+}
+
+std::optional<LogPosition> MajorityLog::try_poll_staged_heads(Deadline deadline,
+                                                              const std::stop_token& stop_token) {
+  const AppliedView view = applied_state_.get_view();
+  const std::optional<StagedHead> own = find_staged_head(view);
+  if (!own) {
+    return std::nullopt;
+  }
+  std::vector<Member> voters = get_membership(*view.staged).list_voters();
+  const size_t majority = get_majority(voters.size());
+  std::erase_if(voters, [&](const Member& voter) { return voter.name == voter_name_; });
+  const auto round = staged_poll_.start_round(
+      voters,
+      [this, epoch = own->epoch, deadline](const Member& voter, const std::stop_token& token) {
+        return peers_.call(voter, ReadStagedHeadCall{voter.name, epoch}, deadline, token);
+      });
+  LogPosition head = own->position;
+  try {
+    for (const LogPosition& other : round->wait_for_answers(majority - 1, deadline, stop_token)) {
+      head = other.sequence > head.sequence ? other : head;
+    }
+  } catch (const Error& error) {
+    spdlog::debug("a barrier got no staged head: {}", error.what());
+    return std::nullopt;
+  }
+  position_file_.check_head(head);
+  return head;
+}
+
+void MajorityLog::renew_qualification(const std::stop_token& stop_token) {
+  const AppliedView view = applied_state_.get_view();
+  if (qualification_.find_head(view)) {
+    return;
+  }
+  const auto basis = StagedHeadQualification::find_basis(view, voter_name_);
+  if (!basis || !callbacks_.has_quorum()) {
+    return;
+  }
+  try {
+    const Deadline deadline = get_deadline_after(kQualificationTimeout);
+    const Sequence head = poll_proposed_heads(qualification_poll_, deadline, stop_token).sequence;
+    qualification_.record_head(*basis, head);
+    applied_state_.wait_for(head, get_deadline_after(kConfirmationTimeout), stop_token);
+  } catch (const Error& error) {
+    spdlog::debug("cannot qualify for staged heads: {}", error.what());
+  }
+}
+
+LogPosition MajorityLog::poll_proposed_heads(VoterPoll& poll, Deadline deadline,
+                                             const std::stop_token& stop_token) {
   const LogPosition published = applied_state_.get()->get_position();
-  std::vector<Member> voters = list_confirming_voters();
+  std::vector<Member> voters = list_confirming_voters(*applied_state_.get_staged());
   const size_t majority = get_majority(voters.size());
   const size_t own_count =
       std::erase_if(voters, [&](const Member& voter) { return voter.name == voter_name_; });
@@ -133,7 +196,7 @@ void MajorityLog::publish_staged_entries(const std::stop_token& stop_token) {
   if (!staged) {
     return;
   }
-  const std::vector<Member> voters = list_confirming_voters();
+  const std::vector<Member> voters = list_confirming_voters(*staged->state);
   const Deadline deadline = get_deadline_after(kConfirmationTimeout);
   const auto round = confirmation_poll_.start_round(
       voters, [this, call = ConfirmEntriesCall{staged->entries}, deadline](
@@ -156,7 +219,7 @@ void MajorityLog::publish_staged_entries(const std::stop_token& stop_token) {
   }
 }
 
-// poll_heads() hears only from voters whose etcd members run. A lagging voter starts its member
+// A poll of heads hears only from voters whose etcd members run. A lagging voter starts its member
 // after a read barrier of another, which may need this voter's head.
 void MajorityLog::confirm_history(std::vector<Member> voters, const LogPosition& head,
                                   const std::stop_token& stop_token) {
@@ -176,7 +239,7 @@ void MajorityLog::confirm_history(std::vector<Member> voters, const LogPosition&
 
 // Heads are linearizable, so in one log each voter's is between the two reads of the own.
 void MajorityLog::compare_heads(const std::stop_token& stop_token) {
-  const std::vector<Member> voters = list_confirming_voters();
+  const std::vector<Member> voters = list_confirming_voters(*applied_state_.get_staged());
   try {
     const LogPosition earlier =
         member_log_.read_head(get_deadline_after(kComparisonTimeout), stop_token);

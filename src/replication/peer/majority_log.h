@@ -5,13 +5,17 @@
 // there. Damage, or a defect of etcd, can make one member omit or add entries with no gap. So:
 //
 //   1. An entry from the own member is only staged. It is published, and so served and
-//   acknowledged,
-//      once a majority of the voters has staged the same entries at the same sequence numbers.
-//   2. A head is the latest of those that a majority of the members has read after the call began.
+//      acknowledged, once a majority of the voters has staged the same entries at the same sequence
+//      numbers.
+//   2. A *proposed* head is the latest of those that a majority of the members has read, each by a
+//      Raft proposal, after the call began.
 //
 // If at most a minority has diverged, each majority includes a right member. By rule 1 a published
 // state is then on the right log, and by rule 2 a barrier misses no entry of it. A member that a
 // majority contradicts is reported as damaged, and nothing that it returned has been published.
+//
+// A proposal waits for syncs. So a barrier uses a proposed head only if it gets no staged head
+// (staged_heads.h), or if it is late.
 //
 // A voter confirms entries only after it has written a continuity marker that covers them. So a
 // rollback of its files to before a published entry invalidates the marker (rejoin_controller.h).
@@ -34,6 +38,9 @@ class MajorityLog final : public Log {
     std::function<void()> update_marker;
     // Called while the member's log is damaged, or differs from that of a majority.
     std::function<void()> report_corruption;
+    // Whether the member's latest probe has found a quorum. It must not block. A staged head is
+    // right without one, but callers take a barrier for a sign that the log accepts entries.
+    std::function<bool()> has_quorum;
   };
 
   // The references must outlive the log. It publishes what is staged in `applied_state`.
@@ -50,12 +57,25 @@ class MajorityLog final : public Log {
 
   // Answers a ReadMemberHeadCall.
   LogPosition read_member_head(Deadline deadline) const;
+  // Answers a ReadStagedHeadCall.
+  LogPosition get_staged_head(const ReadStagedHeadCall& call) const;
   // Answers a ConfirmEntriesCall.
   void confirm_entries(const EntryChecksums& entries, const std::stop_token& stop_token = {}) const;
 
+  // The barriers' rounds that have succeeded with each kind of head.
+  uint64_t get_staged_round_count() const { return staged_round_count_; }
+  uint64_t get_proposed_round_count() const { return proposed_round_count_; }
+
  private:
-  std::vector<Member> list_confirming_voters() const;
-  LogPosition poll_heads(VoterPoll& poll, Deadline deadline, const std::stop_token& stop_token);
+  std::vector<Member> list_confirming_voters(const State& staged_state) const;
+  std::optional<StagedHead> find_staged_head(const AppliedView& view) const;
+  // Returns nullopt if this voter or too many others are not qualified, or at `deadline`.
+  std::optional<LogPosition> try_poll_staged_heads(Deadline deadline,
+                                                   const std::stop_token& stop_token);
+  LogPosition poll_proposed_heads(VoterPoll& poll, Deadline deadline,
+                                  const std::stop_token& stop_token);
+  // Makes one attempt to qualify for staged heads, unless this voter is qualified.
+  void renew_qualification(const std::stop_token& stop_token);
   // Returns nullopt if `voter` lacks the route, and the format level allows that.
   template <typename Call>
   std::optional<typename Call::Response> call_voter(const Member& voter, const Call& call,
@@ -78,11 +98,18 @@ class MajorityLog final : public Log {
   PositionFile& position_file_;
   const Callbacks callbacks_;
 
-  std::mutex head_mutex_;  // Held for a whole round of `head_poll_`.
-  VoterPoll head_poll_;
+  StagedHeadQualification qualification_;
+  std::atomic<uint64_t> staged_round_count_ = 0;
+  std::atomic<uint64_t> proposed_round_count_ = 0;
+
+  std::mutex head_mutex_;  // Held for a whole round of the next two.
+  VoterPoll staged_poll_;
+  VoterPoll proposed_poll_;
   VoterPoll hedge_poll_;
-  VoterPoll confirmation_poll_;  // Used by `publication_thread_` only.
+  VoterPoll qualification_poll_;  // Used by `qualification_task_` only.
+  VoterPoll confirmation_poll_;   // Used by `publication_thread_` only.
   PeriodicTask comparison_task_;
+  PeriodicTask qualification_task_;
   std::jthread publication_thread_;
 };
 

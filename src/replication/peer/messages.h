@@ -5,6 +5,7 @@
 
 #include "replication/etcd/etcd_client.h"
 #include "replication/log/applied_state.h"
+#include "replication/peer/staged_heads.h"
 #include "replication/rejoin/rejoin_controller.h"
 
 namespace weir::replication {
@@ -42,6 +43,17 @@ struct ReadEntriesCall {
 struct ReadMemberHeadCall : Empty {
   static constexpr std::string_view kPath = "/peer/v1/replication/member-head";
   using Response = LogPosition;
+};
+
+// The staged position of voter `voter_name`, if it is qualified for `epoch` (peer/staged_heads.h).
+struct ReadStagedHeadCall {
+  static constexpr std::string_view kPath = "/peer/v1/replication/staged-head";
+  using Response = LogPosition;
+
+  std::string voter_name;
+  VoterEpoch epoch;
+
+  static auto get_fields(auto& self) { return std::tie(self.voter_name, self.epoch); }
 };
 
 // PositionFile::get_recorded_position(). Release 0.4.0 lacks the route.

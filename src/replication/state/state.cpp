@@ -6,6 +6,7 @@ namespace {
 constexpr Table<LogPosition> kLogPosition{TableId::log_position};
 constexpr Table<uint64_t> kLastId{TableId::last_id};
 constexpr Table<FormatLevel> kFormatLevel{TableId::format_level};
+constexpr Table<VoterChanges> kVoterChanges{TableId::voter_changes};
 
 // Erases keys from `first_key` on, for as long as they satisfy `is_in_range`.
 void erase_while(OrderedMap& map, ByteView first_key,
@@ -71,6 +72,17 @@ FormatLevel get_format_level(const State& state) {
 
 void put_format_level(State& state, FormatLevel level) {
   state.put(kFormatLevel.make_key(), level);
+}
+
+VoterChanges get_voter_changes(const State& state) {
+  return state.find(kVoterChanges.make_key()).value_or(VoterChanges{});
+}
+
+void record_voter_change(State& state) {
+  if (get_format_level(state) >= kVoterChangeFormatLevel) {
+    state.put(kVoterChanges.make_key(),
+              {get_voter_changes(state).count + 1, state.get_position().sequence + 1});
+  }
 }
 
 }  // namespace weir::replication

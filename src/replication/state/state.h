@@ -107,6 +107,22 @@ FormatLevel get_format_level(const State& state);
 // For RaiseFormatLevel.
 void put_format_level(State& state, FormatLevel level);
 
+inline constexpr FormatLevel kVoterChangeFormatLevel = 6;
+
+// A *voter change* adds or removes a voter, changes its phase, or replaces its etcd member. They
+// are counted from kVoterChangeFormatLevel on. At most one of them is committed and not published
+// anywhere, since apply_entry() refuses one whose submitter had not applied the previous one.
+struct VoterChanges {
+  uint64_t count = 0;
+  Sequence last_sequence = 0;  // Of the entry with the latest one.
+
+  static auto get_fields(auto& self) { return std::tie(self.count, self.last_sequence); }
+};
+
+VoterChanges get_voter_changes(const State& state);
+// For commands.
+void record_voter_change(State& state);
+
 // An immutable snapshot. Every read from it is consistent with every other, for as long as it is
 // held, and holding it blocks nothing.
 using StatePtr = std::shared_ptr<const State>;

@@ -9,10 +9,17 @@ namespace {
 constexpr Table<Outcome> kOutcomes{TableId::request_outcomes};
 constexpr Table<Bytes> kParts{TableId::request_parts};
 
-Outcome execute_command(State& state, ByteView encoded_command) {
+Outcome execute_command(State& state, ByteView encoded_command, Sequence base_sequence) {
   const State initial_state = state;
   try {
-    return {.value = apply_command(state, encoded_command)};
+    Outcome outcome{.value = apply_command(state, encoded_command)};
+    const VoterChanges previous = get_voter_changes(initial_state);
+    if (base_sequence < previous.last_sequence &&
+        get_voter_changes(state).count != previous.count) {
+      throw Error(ErrorCode::conflict,
+                  "another change of the voters took effect at the same time; repeat this one");
+    }
+    return outcome;
   } catch (const Error& error) {
     if (error.get_code() == ErrorCode::internal) {
       throw;
@@ -83,7 +90,7 @@ void apply_entry(State& state, ByteView entry) {
       continue;
     }
     if (const std::optional<Bytes> encoded_command = collect_part(state, part)) {
-      const Outcome outcome = execute_command(state, *encoded_command);
+      const Outcome outcome = execute_command(state, *encoded_command, id.base_sequence);
       state.put(kOutcomes.make_key(id.base_sequence, id.nonce), outcome);
     }
   }

@@ -62,6 +62,7 @@ enum class TableId : uint8_t {
   chunk_mark = 37,
   voter_retentions = 38,
   history_id = 60,
+  voter_changes = 110,
   writer_tokens = 61,
   users = 95,
   identities_by_account = 96,

@@ -481,6 +481,7 @@ void EtcdSupervisor::probe_member(const std::stop_token& stop_token) {
 }
 
 void EtcdSupervisor::record_probe(Clock::time_point quorum_time, bool is_leader) {
+  has_probed_quorum_ = quorum_time != Clock::time_point();
   const std::scoped_lock lock(mutex_);
   quorum_time_ = quorum_time;
   is_leader_ = is_leader;

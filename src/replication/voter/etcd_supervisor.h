@@ -31,6 +31,8 @@ class EtcdSupervisor {
   // Both are false without a quorum.
   bool is_leader() const;
   bool is_follower() const;
+  // Whether the latest probe has succeeded. Unlike the others it never waits for the disk.
+  bool has_probed_quorum() const { return has_probed_quorum_; }
   // Whether the continuity marker shows that the member's disk is current.
   bool is_trusted() const;
   // The id of the member's etcd cluster, which each recovery draws anew. Zero unless is_trusted(),
@@ -94,6 +96,7 @@ class EtcdSupervisor {
   std::atomic<bool> is_corruption_reported_ = false;
   std::atomic<bool> is_election_requested_ = false;
   std::atomic<bool> has_current_state_ = false;
+  std::atomic<bool> has_probed_quorum_ = false;
 
   // Used by `thread_` only.
   std::optional<File> directory_lock_;

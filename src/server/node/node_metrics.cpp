@@ -48,6 +48,13 @@ void observe_replica(Metrics& metrics, replication::Replica& replica) {
                         [&] { return replica.get_status().is_leader; });
   metrics.observe_gauge("weir_log_problem", "1 if this node cannot follow the log",
                         [&] { return !replica.get_status().problem.empty(); });
+  for (const auto& [head, field] :
+       {std::pair("staged", &replication::BarrierCounts::staged_round_count),
+        std::pair("proposed", &replication::BarrierCounts::proposed_round_count)}) {
+    metrics.observe_counter(
+        "weir_barrier_rounds_total", "Rounds of this voter's read barriers that succeeded",
+        [&replica, field] { return replica.get_barrier_counts().*field; }, {{"head", head}});
+  }
   for (const bool is_admin : {false, true}) {
     const auto count_tokens = [&replica, is_admin] {
       return std::ranges::count(list_expiring_tokens(*replica.get_state(), get_unix_time()),

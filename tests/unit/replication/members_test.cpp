@@ -1,6 +1,8 @@
 #include "replication/model/members.h"
 
-#include "replication/test_values.h"
+#include "replication/state/command.h"
+#include "replication/state/state_machine.h"
+#include "support/error_matchers.h"
 
 namespace weir::replication {
 namespace {
@@ -20,6 +22,26 @@ TEST(MemberRemoval, IsCancelledByAnAdditionFromFormatLevel4) {
   CompleteMemberChange{"b", MemberPhase::joining}.apply(state);
 
   EXPECT_THAT(get_membership(state).list_active_voters(), testing::ElementsAre(first, second));
+}
+
+TEST(Members, RefuseAVoterChangeWhoseSubmitterLacksThePreviousOne) {
+  State state;
+  put_format_level(state, kVoterChangeFormatLevel);
+  InitializeMembership{{{.name = "a"}, {.name = "b"}, {.name = "c"}}}.apply(state);
+  const auto submit = [&](Sequence base_sequence, const auto& command) {
+    const RequestId id{base_sequence, state.get_position().sequence};
+    apply_entry(state, encode_entry(0, split_request(id, encode_command(command))));
+    find_outcome(state, id).value().get_result();
+  };
+  submit(0, RemoveMember{"a"});
+  const CompleteMemberChange completion{"a", MemberPhase::leaving};
+
+  EXPECT_THAT([&] { submit(0, completion); }, ThrowsError(ErrorCode::conflict, "same time"));
+  EXPECT_NE(get_membership(state).find_member("a"), nullptr);
+  submit(0, AddMember{{.name = "edge", .role = Role::edge, .url = "http://edge"}});
+  submit(1, completion);
+  EXPECT_EQ(get_membership(state).find_member("a"), nullptr);
+  EXPECT_EQ(get_voter_changes(state).count, 2);
 }
 
 }  // namespace

@@ -227,5 +227,25 @@ TEST(Replica, GrowsToFiveVotersAndRemovesTheFounders) {
   EXPECT_EQ(get_ref_number(*cluster.read_state(3), repository, kTopic), 1);
 }
 
+TEST(Replica, PassesBarriersWithoutProposalsAfterEachStart) {
+  TestCluster cluster({});
+  const auto passes_without_proposal = [&](size_t index) {
+    const BarrierCounts before = cluster.get_replica(index).get_barrier_counts();
+    cluster.read_state(index);
+    const BarrierCounts after = cluster.get_replica(index).get_barrier_counts();
+    return after.staged_round_count > before.staged_round_count &&
+           after.proposed_round_count == before.proposed_round_count;
+  };
+  wait_until([&] { return passes_without_proposal(0); }, "a barrier has a staged head");
+
+  cluster.stop_node(0);
+  cluster.get_replica(1).submit(CreateRepository{"game"}, kTestTimeout);
+  cluster.start_node(0);
+  cluster.stop_node(1);
+
+  EXPECT_TRUE(find_repository(*cluster.read_state(0), "game"));
+  wait_until([&] { return passes_without_proposal(0); }, "a barrier has a staged head again");
+}
+
 }  // namespace
 }  // namespace weir::replication

@@ -5,6 +5,7 @@
 
 #include <mutex>
 
+#include "replication/simulation/barrier_simulation.h"
 #include "replication/simulation/rejoin_simulation.h"
 #include "replication/simulation/retention_simulation.h"
 #include "util/text.h"
@@ -69,6 +70,32 @@ TEST(RejoinSimulation, FindsEachDefect) {
        {RejoinDefect::starts_unconditionally, RejoinDefect::ignores_silent_voters,
         RejoinDefect::ignores_marker_position, RejoinDefect::allows_any_assistant}) {
     EXPECT_TRUE(finds_violation<RejoinSimulation>(defect, "a committed entry was lost"))
+        << static_cast<int>(defect);
+  }
+}
+
+TEST(BarrierSimulation, MissesNoPublishedEntry) {
+  const uint64_t seed_count = get_seed_count();
+  BarrierSimulation::Coverage total;
+  const auto add_coverage = [&](const BarrierSimulation& simulation) {
+    total.barrier_count += simulation.get_coverage().barrier_count;
+    total.lagging_barrier_count += simulation.get_coverage().lagging_barrier_count;
+    total.later_epoch_barrier_count += simulation.get_coverage().later_epoch_barrier_count;
+  };
+  EXPECT_EQ(run_schedules<BarrierSimulation>(seed_count, add_coverage), kNoViolations);
+  EXPECT_GT(total.barrier_count, 10 * seed_count);
+  EXPECT_GT(total.lagging_barrier_count, seed_count);
+  EXPECT_GT(total.later_epoch_barrier_count, seed_count);
+  fmt::print("{} {} {}\n", total.barrier_count, total.lagging_barrier_count,
+}
+
+TEST(BarrierSimulation, FindsEachDefect) {
+  using enum BarrierDefect;
+  for (const BarrierDefect defect :
+       {polls_minority, answers_published_position, qualifies_without_proposals,
+        qualifies_by_own_member, ignores_discards, ignores_epoch_of_caller, qualifies_during_change,
+        allows_concurrent_changes, omits_replacement_record}) {
+    EXPECT_TRUE(finds_violation<BarrierSimulation>(defect, "a barrier missed a published entry"))
         << static_cast<int>(defect);
   }
 }
