@@ -13,6 +13,8 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from support import Cluster, Git, run_weir  # noqa: E402
 from support.installers import install_or_skip  # noqa: E402
 from support.mounts import Daemon, list_mount_points  # noqa: E402
+from support.network.site_cluster import SiteCluster  # noqa: E402
+from support.network.sites import EmulatedNetwork, find_network_problem  # noqa: E402
 from support.object_store import StoreProxy, run_minio, run_object_store  # noqa: E402
 from support.programs import run_command  # noqa: E402
 from support.tiered_project import TieredProject  # noqa: E402
@@ -91,6 +93,29 @@ def start_cluster(tmp_path_factory):
             stack.callback(remove_data_directories, private)
             # pytest shows captured output only for a test that failed.
             stack.callback(lambda: print(private.read_logs()))
+            return stack.enter_context(private)
+
+        yield start
+
+
+@pytest.fixture
+def start_network():
+    """A function that starts an `EmulatedNetwork`, and takes its arguments."""
+    if problem := find_network_problem():
+        pytest.skip(problem)
+    with contextlib.ExitStack() as stack:
+        yield lambda *names, **options: stack.enter_context(EmulatedNetwork(*names, **options))
+
+
+@pytest.fixture
+def start_site_cluster(start_network, tmp_path_factory):
+    """A function that starts a `SiteCluster` on a network of its own, with the nodes' sites."""
+    with contextlib.ExitStack() as stack:
+
+        def start(site_names, **options):
+            network = start_network(list(dict.fromkeys(site_names.values())))
+            private = SiteCluster(tmp_path_factory.mktemp("sites"), network, site_names, **options)
+            stack.callback(lambda: [shutil.rmtree(n.data_dir) for n in private.nodes.values()])
             return stack.enter_context(private)
 
         yield start

@@ -1,0 +1,1 @@
+"""Sites on an emulated wide-area network, and a cluster on them."""
