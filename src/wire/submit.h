@@ -19,6 +19,9 @@ inline constexpr std::string_view kKeepLockOptionPrefix = "weir-keep-lock=";
 // With the nonce of an earlier push, which must not take effect from now on.
 inline constexpr std::string_view kCancelOptionPrefix = "weir-cancel=";
 inline constexpr size_t kMaxCancelledPushCount = 100;  // In one request.
+// The report of a submit that lands now ends with kLandedIdPrefix and the new id of its tip.
+inline constexpr std::string_view kReportLandingOption = "weir-report-landing";
+inline constexpr std::string_view kLandedIdPrefix = "option new-oid ";
 
 // A submit to this name only stores its objects. Releases before 0.4.0 store them too, and then
 // refuse it because there is no such branch.

@@ -268,7 +268,8 @@ def test_locks_and_rules_apply(alice, bob, run_admin):
     land(bob, {"Readme": "v1"})
     alice.clone.commit_files({HERO: "v2", "README": "v1"})
     assert "rule 'portable-paths'" in alice.get_weir_error("submit", "--unlock")
-    alice.clone.commit_files({"README": None, "large": "x" * 2000})
+    # A smaller submit is sent again, without the question of what the server lacks.
+    alice.clone.commit_files({"README": None, "large": "x" * 300_000})
     run_admin("rule", "set", "max-file-size", "1k")
     assert "rule 'max-file-size'" in alice.get_weir_error("submit", "--unlock")
     run_admin("rule", "remove", "max-file-size")

@@ -191,9 +191,9 @@ std::string explain_rejection(std::string_view summary) {
 std::optional<PushedRef> parse_status_line(const LocalRepository& repository,
                                            const std::string& line) {
   constexpr std::string_view kFlags = "* +-=!";
-  constexpr PushOutcome kOutcomes[] = {PushOutcome::created,   PushOutcome::updated,
-                                       PushOutcome::updated,   PushOutcome::deleted,
-                                       PushOutcome::unchanged, PushOutcome::rejected};
+  constexpr RefOutcome kOutcomes[] = {RefOutcome::created,   RefOutcome::updated,
+                                      RefOutcome::updated,   RefOutcome::deleted,
+                                      RefOutcome::unchanged, RefOutcome::rejected};
   const std::vector<std::string> fields = absl::StrSplit(line, absl::MaxSplits('\t', 2));
   if (fields.size() != 3 || fields[0].size() != 1 || kFlags.find(fields[0]) == kFlags.npos) {
     return std::nullopt;
@@ -202,9 +202,9 @@ std::optional<PushedRef> parse_status_line(const LocalRepository& repository,
   PushedRef ref{.name = fields[1].substr(colon + 1),
                 .outcome = kOutcomes[kFlags.find(fields[0])],
                 .new_id = repository.get_refs().resolve(fields[1].substr(0, colon))};
-  if (ref.outcome == PushOutcome::unchanged) {
+  if (ref.outcome == RefOutcome::unchanged) {
     ref.old_id = ref.new_id;
-  } else if (ref.outcome == PushOutcome::rejected) {
+  } else if (ref.outcome == RefOutcome::rejected) {
     ref.reason = explain_rejection(fields[2]);
   }
   return ref;
@@ -269,7 +269,7 @@ PushSummary push(const LocalRepository& repository, const PushCommand& command) 
   }
   summary.refs = parse_output(repository, result.output, summary.report);
   if (result.exit_code != 0 &&
-      std::ranges::count(summary.refs, PushOutcome::rejected, &PushedRef::outcome) == 0) {
+      std::ranges::count(summary.refs, RefOutcome::rejected, &PushedRef::outcome) == 0) {
     const bool may_be_hook = result.exit_code == 1 && repository.get_hooks().contains("pre-push");
     throw Error(may_be_hook ? ErrorCode::conflict : ErrorCode::invalid_input,
                 "{} refused the push to {}, for the cause printed above",

@@ -23,11 +23,11 @@ struct PushCommand {
   PushOptions options;
 };
 
-enum class PushOutcome : uint8_t { created, updated, deleted, unchanged, rejected };
+enum class RefOutcome : uint8_t { created, updated, deleted, unchanged, rejected };
 
 struct PushedRef {
   std::string name;  // The full name on the remote.
-  PushOutcome outcome = PushOutcome::unchanged;
+  RefOutcome outcome = RefOutcome::unchanged;
   // Unset if the ref is absent, and for an update that did not go through the helper.
   std::optional<git::ObjectId> old_id;
   std::optional<git::ObjectId> new_id;

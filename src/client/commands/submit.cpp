@@ -56,8 +56,9 @@ std::optional<Remote> open_push_remote(const LocalRepository& repository) {
       load_remote_options(urls.front(), repository.get_config(), {directory.git_dir, name}));
 }
 
-void push_commits(const LocalRepository& repository, const SubmitOptions& options,
-                  SubmitSummary& summary) {
+// Returns the new id of the submitted commit, if the server has reported it.
+std::optional<git::ObjectId> push_commits(const LocalRepository& repository,
+                                          const SubmitOptions& options, SubmitSummary& summary) {
   PushCommand command{
       .arguments = {repository.get_remote_name(),
                     fmt::format("{}:{}{}", summary.submitted_id, wire::kSubmitRefPrefix,
@@ -65,7 +66,8 @@ void push_commits(const LocalRepository& repository, const SubmitOptions& option
       .skips_hook = options.skips_hook,
       .skips_tags = true,
       .always_sends_refs = true,
-      .shows_progress = options.shows_progress};
+      .shows_progress = options.shows_progress,
+      .options = {.server_options = {std::string(wire::kReportLandingOption)}}};
   if (options.unlocks_edited_files) {
     command.options.server_options.emplace_back("unlock");
   }
@@ -74,12 +76,12 @@ void push_commits(const LocalRepository& repository, const SubmitOptions& option
   }
   const PushSummary pushed = push(repository, command);
   for (const PushedRef& ref : pushed.refs) {
-    if (ref.outcome == PushOutcome::rejected) {
+    if (ref.outcome == RefOutcome::rejected) {
       throw Error(ErrorCode::conflict, "nothing was submitted: {}", ref.reason);
     }
   }
   // Git also exits with 0 if it has sent nothing.
-  if (pushed.refs.empty() || pushed.refs.front().outcome == PushOutcome::unchanged) {
+  if (pushed.refs.empty() || pushed.refs.front().outcome == RefOutcome::unchanged) {
     throw Error(ErrorCode::conflict,
                 "nothing was submitted: Git sent no update of {0}{1}. If the server has a ref of "
                 "that name, remove it with 'weir push --delete {0}{1}'",
@@ -87,6 +89,10 @@ void push_commits(const LocalRepository& repository, const SubmitOptions& option
   }
   summary.pushed_object_count = pushed.report.sent.object_count;
   summary.statistics = pushed.report.statistics;
+  // A hook's own push may be in the report too.
+  const std::vector<RefPush>& sent = pushed.report.sent.refs;
+  return !sent.empty() && sent.back().new_id == summary.submitted_id ? sent.back().landed_id
+                                                                     : std::nullopt;
 }
 
 git::ObjectId read_landed_id(Remote& remote, const SubmitSummary& summary) {
@@ -175,9 +181,11 @@ SubmitSummary submit(LocalRepository& repository, ObjectFetcher& fetcher,
   }
   SubmitSummary summary{choose_branch(repository, head, options.branch), *head.commit};
   std::optional<Remote> push_remote = open_push_remote(repository);
-  push_commits(repository, options, summary);
+  const std::optional<git::ObjectId> landed_id = push_commits(repository, options, summary);
   try {
-    summary.landed_id = read_landed_id(push_remote ? *push_remote : fetcher.get_remote(), summary);
+    summary.landed_id =
+        landed_id ? *landed_id
+                  : read_landed_id(push_remote ? *push_remote : fetcher.get_remote(), summary);
   } catch (const Error& error) {
     throw Error(error.get_code(), "the commits have landed; run 'weir submit' again to finish ({})",
                 error.what());

@@ -25,6 +25,12 @@ using IdSet = absl::flat_hash_set<ObjectId>;
 // Each query about commits looks four times as far back as the one before.
 constexpr size_t kFirstCommitQuerySize = 16;
 constexpr size_t kMaxCommitQuerySize = 65536;
+// Below these limits, objects that the cluster already has cost less than a query about them.
+constexpr size_t kMaxGuessedCommitCount = 16;
+constexpr size_t kMaxGuessedObjectCount = 256;
+constexpr uint64_t kMaxGuessedBytes = 256 * kKibibyte;
+// A fetch moves a remote-tracking ref past the base of the local commits.
+constexpr size_t kKnownAncestorCount = 200;
 constexpr size_t kMaxPackThreadCount = 16;
 // A handoff between threads costs as much as encoding a small object.
 constexpr uint64_t kContentBytesPerTask = 2 * kMebibyte;
@@ -38,16 +44,58 @@ struct CommitLinks {
 
 class OutgoingWalk {
  public:
-  OutgoingWalk(Remote& remote, const ObjectStore& store) : remote_(remote), store_(store) {}
-
-  // Returns candidates, some of which the cluster may have.
-  std::vector<OutgoingObject> run(std::span<const ObjectId> tips) {
-    std::vector<ObjectId> tip_commits;
+  // The walk ends once it has `max_candidate_count` candidates.
+  OutgoingWalk(const ObjectStore& store, std::span<const ObjectId> tips,
+               size_t max_candidate_count = SIZE_MAX)
+      : store_(store), max_candidate_count_(max_candidate_count) {
     for (const ObjectId& tip : tips) {
-      add_tip(tip, tip_commits);
+      add_tip(tip);
     }
-    const IdSet new_commits = find_new_commits(tip_commits);
-    for (const ObjectId& id : sort_parents_first(tip_commits, new_commits)) {
+  }
+
+  IdSet find_new_commits(Remote& remote) {
+    IdSet queried;
+    IdSet new_commits;
+    std::vector<ObjectId> frontier = tip_commits_;
+    for (size_t size = kFirstCommitQuerySize; !frontier.empty();
+         size = std::min(4 * size, kMaxCommitQuerySize)) {
+      const std::vector<ObjectId> query = walk_ancestors(frontier, size, queried);
+      frontier.clear();
+      for (const ObjectId& id : find_missing_ids(remote, query)) {
+        if (const CommitLinks* links = find_commit(id)) {
+          new_commits.insert(id);
+          std::ranges::copy_if(links->parents, std::back_inserter(frontier),
+                               [&](const ObjectId& parent) { return !queried.contains(parent); });
+        }
+      }
+    }
+    return new_commits;
+  }
+
+  // Returns nullopt unless each line of history soon reaches a known commit.
+  std::optional<IdSet> guess_new_commits(const std::vector<ObjectId>& known_commits) {
+    IdSet known;
+    walk_ancestors(known_commits, kKnownAncestorCount, known);
+    IdSet new_commits;
+    for (std::vector<ObjectId> stack = tip_commits_; !stack.empty();) {
+      const ObjectId id = stack.back();
+      stack.pop_back();
+      if (known.contains(id) || !new_commits.insert(id).second) {
+        continue;
+      }
+      const CommitLinks* links = find_commit(id);
+      if (links == nullptr || links->parents.empty() ||
+          new_commits.size() > kMaxGuessedCommitCount) {
+        return std::nullopt;
+      }
+      stack.insert(stack.end(), links->parents.begin(), links->parents.end());
+    }
+    return new_commits;
+  }
+
+  // Returns the objects that the tips and `new_commits` add, some of which the cluster may have.
+  std::vector<OutgoingObject> take_candidates(const IdSet& new_commits) {
+    for (const ObjectId& id : sort_parents_first(tip_commits_, new_commits)) {
       add_commit(id);
     }
     return std::move(candidates_);
@@ -56,10 +104,10 @@ class OutgoingWalk {
   std::map<ObjectId, std::string> take_absent_paths() { return std::move(absent_paths_); }
 
  private:
-  void add_tip(ObjectId id, std::vector<ObjectId>& tip_commits) {
+  void add_tip(ObjectId id) {
     while (const std::optional<git::ObjectHeader> header = store_.try_read_header(id)) {
       if (header->type == ObjectType::commit) {
-        tip_commits.push_back(id);
+        tip_commits_.push_back(id);
       } else if (header->type == ObjectType::tree) {
         add_tree(id, {}, "", 0);
       } else if (add_candidate(id, std::nullopt) && header->type == ObjectType::tag) {
@@ -79,24 +127,6 @@ class OutgoingWalk {
       links = std::make_unique<CommitLinks>(CommitLinks{commit.tree, commit.parents});
     }
     return links.get();
-  }
-
-  IdSet find_new_commits(std::vector<ObjectId> frontier) {
-    IdSet queried;
-    IdSet new_commits;
-    for (size_t size = kFirstCommitQuerySize; !frontier.empty();
-         size = std::min(4 * size, kMaxCommitQuerySize)) {
-      const std::vector<ObjectId> query = walk_ancestors(frontier, size, queried);
-      frontier.clear();
-      for (const ObjectId& id : find_missing_ids(remote_, query)) {
-        if (const CommitLinks* links = find_commit(id)) {
-          new_commits.insert(id);
-          std::ranges::copy_if(links->parents, std::back_inserter(frontier),
-                               [&](const ObjectId& parent) { return !queried.contains(parent); });
-        }
-      }
-    }
-    return new_commits;
   }
 
   // Returns the unvisited local commits of `starts`, and up to `extra_count` of their ancestors.
@@ -190,18 +220,20 @@ class OutgoingWalk {
 
   bool add_candidate(const ObjectId& id, const std::optional<ObjectId>& base_id) {
     const bool is_available = store_.contains(id) || id == empty_tree_id_;
-    if (!is_available || !candidate_ids_.insert(id).second) {
+    if (!is_available || candidates_.size() >= max_candidate_count_ ||
+        !candidate_ids_.insert(id).second) {
       return false;
     }
     candidates_.push_back({id, base_id});
     return true;
   }
 
-  Remote& remote_;
   const ObjectStore& store_;
+  const size_t max_candidate_count_;
   // Git can commit it without storing it.
   const ObjectId empty_tree_id_ = git::get_empty_tree_id(store_.get_algorithm());
   absl::flat_hash_map<ObjectId, std::unique_ptr<CommitLinks>> commits_;
+  std::vector<ObjectId> tip_commits_;
   IdSet candidate_ids_;
   std::vector<OutgoingObject> candidates_;
   std::map<ObjectId, std::string> absent_paths_;
@@ -285,8 +317,9 @@ std::vector<std::span<const OutgoingObject>> split_into_tasks(
 
 OutgoingObjects find_outgoing_objects(Remote& remote, const ObjectStore& store,
                                       std::span<const ObjectId> tips) {
-  OutgoingWalk walk(remote, store);
-  const std::vector<OutgoingObject> candidates = walk.run(tips);
+  OutgoingWalk walk(store, tips);
+  const std::vector<OutgoingObject> candidates =
+      walk.take_candidates(walk.find_new_commits(remote));
   std::vector<ObjectId> ids(candidates.size());
   std::ranges::transform(candidates, ids.begin(), &OutgoingObject::id);
   ids = find_missing_ids(remote, ids);
@@ -304,6 +337,28 @@ OutgoingObjects find_outgoing_objects(Remote& remote, const ObjectStore& store,
       outgoing.small_objects.push_back(
           {candidate.id, candidate.base_id, header ? header->size : 0});
     }
+  }
+  return outgoing;
+}
+
+std::optional<OutgoingObjects> guess_outgoing_objects(const ObjectStore& store,
+                                                      std::span<const ObjectId> tips,
+                                                      const std::vector<ObjectId>& known_commits) {
+  OutgoingWalk walk(store, tips, kMaxGuessedObjectCount + 1);
+  const std::optional<IdSet> new_commits = walk.guess_new_commits(known_commits);
+  if (!new_commits || new_commits->empty()) {
+    return std::nullopt;
+  }
+  OutgoingObjects outgoing{.small_objects = walk.take_candidates(*new_commits),
+                           .absent_paths = walk.take_absent_paths()};
+  uint64_t total_bytes = 0;
+  for (OutgoingObject& object : outgoing.small_objects) {
+    const std::optional<git::ObjectHeader> header = store.try_read_header(object.id);
+    object.size = header ? header->size : 0;
+    total_bytes += object.size;
+  }
+  if (outgoing.small_objects.size() > kMaxGuessedObjectCount || total_bytes > kMaxGuessedBytes) {
+    return std::nullopt;
   }
   return outgoing;
 }

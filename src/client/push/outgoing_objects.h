@@ -31,6 +31,13 @@ struct OutgoingObjects {
 OutgoingObjects find_outgoing_objects(Remote& remote, const ObjectStore& store,
                                       std::span<const git::ObjectId> tips);
 
+// The same with no request, for a small push whose new commits descend from `known_commits`, which
+// the cluster has had lately, or from their nearest ancestors. Otherwise it returns nullopt. The
+// cluster may have some of the result, and refuses the pack if it lacks something else.
+std::optional<OutgoingObjects> guess_outgoing_objects(
+    const ObjectStore& store, std::span<const git::ObjectId> tips,
+    const std::vector<git::ObjectId>& known_commits);
+
 // Keeps only the bases that are among `objects`, so that their pack is self-contained.
 void remove_cluster_bases(std::span<OutgoingObject> objects);
 

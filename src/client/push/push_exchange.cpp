@@ -44,6 +44,7 @@ PushReport PushExchange::read_report() const {
     report.sent.refs.push_back(
         {update.name(), git::ObjectId::try_parse_hex(update.old_id()).value_or(git::ObjectId()),
          git::ObjectId::try_parse_hex(update.new_id()).value_or(git::ObjectId())});
+    report.sent.refs.back().landed_id = git::ObjectId::try_parse_hex(update.landed_id());
   }
   if (const std::optional<ErrorCode> code = parse_error_code(message.error_code())) {
     report.error = Error(*code, "{}", message.error_message());
@@ -79,6 +80,7 @@ void PushResultWriter::add_report(const PushReport& report) const {
     update.set_name(ref.name);
     update.set_old_id(ref.old_id.to_hex());
     update.set_new_id(ref.new_id.to_hex());
+    update.set_landed_id(ref.landed_id ? ref.landed_id->to_hex() : "");
   }
   message.set_object_count(message.object_count() + report.sent.object_count);
   message.set_large_blob_count(message.large_blob_count() + report.sent.large_blob_count);

@@ -6,6 +6,7 @@
 #include "client/push/other_promisors.h"
 #include "client/push/receive_pack_client.h"
 #include "client/store/paths.h"
+#include "client/workspace/history/tracking.h"
 #include "wire/submit.h"
 
 namespace weir::client {
@@ -56,7 +57,7 @@ class PushSender {
   void send_with_retries() {
     remote_.run_operation(
         [&](bool is_repeated) {
-          std::vector<OutgoingObject> objects = upload_objects();
+          std::vector<OutgoingObject> objects = upload_objects(/*may_guess=*/!is_repeated);
           if (is_repeated) {
             remove_cluster_bases(objects);
           }
@@ -119,21 +120,51 @@ class PushSender {
     return tips;
   }
 
-  bool is_submit_to_absent_branch() const {
+  // The old value of the first ref, and the last fetched values of the branch that it names and of
+  // HEAD's upstream.
+  std::vector<git::ObjectId> list_known_commits() const {
+    const RefPush& update = *updates_.front();
+    std::vector<git::ObjectId> ids = {update.old_id};
+    const std::optional<std::string> head_branch = repository_.read_head().branch;
+    for (const std::optional<std::string>& branch :
+         {find_submit_branch(),
+          head_branch ? find_upstream(repository_, *head_branch) : std::nullopt}) {
+      if (const auto name =
+              branch ? find_tracking_ref(read_refspecs(repository_), *branch) : std::nullopt) {
+        ids.push_back(repository_.get_refs().resolve(*name).value_or(update.old_id));
+      }
+    }
+    std::erase_if(ids, [&](const git::ObjectId& id) {
+      const auto header = repository_.get_objects().try_read_header(id);
+      return !header || header->type != git::ObjectType::commit;
+    });
+    return ids;
+  }
+
+  // Returns nullopt unless the push is a submit.
+  std::optional<std::string> find_submit_branch() const {
     const RefPush& update = *updates_.front();
     if (!update.name.starts_with(wire::kSubmitRefPrefix) || update.new_id.is_zero() ||
         update.name == wire::kUploadRef || updates_.size() > 1) {
-      return false;
+      return std::nullopt;
     }
-    const std::string branch = "refs/heads/" + update.name.substr(wire::kSubmitRefPrefix.size());
-    return fetcher_.list_remote_refs({{branch}}).find(branch) == nullptr;
+    return "refs/heads/" + update.name.substr(wire::kSubmitRefPrefix.size());
+  }
+
+  bool is_submit_to_absent_branch() const {
+    const std::optional<std::string> branch = find_submit_branch();
+    return branch && fetcher_.list_remote_refs({{*branch}}).find(*branch) == nullptr;
   }
 
   // Uploads the large blobs, and returns the objects that are left for the pack.
-  std::vector<OutgoingObject> upload_objects() {
+  std::vector<OutgoingObject> upload_objects(bool may_guess) {
     const std::vector<git::ObjectId> tips = list_tips();
     fetch_from_other_promisors(repository_, remote_, tips);
-    OutgoingObjects outgoing = find_outgoing_objects(remote_, repository_.get_objects(), tips);
+    const ObjectStore& store = repository_.get_objects();
+    std::optional<OutgoingObjects> guess =
+        may_guess ? guess_outgoing_objects(store, tips, list_known_commits()) : std::nullopt;
+    OutgoingObjects outgoing =
+        guess ? std::move(*guess) : find_outgoing_objects(remote_, store, tips);
     // The server refuses such a submit, but keeps what was uploaded ahead of it. That would make an
     // empty repository unfit as the target of a restore.
     if ((!outgoing.large_blobs.empty() || is_large_pack(outgoing.small_objects)) &&
@@ -144,8 +175,7 @@ class PushSender {
     result_.large_blob_count = outgoing.large_blobs.size();
     result_.object_count = outgoing.small_objects.size() + outgoing.large_blobs.size();
     fetcher_.get_progress().add_expected(TransferPhase::upload, result_.object_count);
-    upload_large_blobs(remote_, repository_.get_objects(), outgoing.large_blobs,
-                       fetcher_.get_progress());
+    upload_large_blobs(remote_, store, outgoing.large_blobs, fetcher_.get_progress());
     return std::move(outgoing.small_objects);
   }
 

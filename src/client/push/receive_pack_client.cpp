@@ -77,6 +77,12 @@ std::optional<std::string> read_report(Source& body, std::span<RefPush* const> u
       fail(line);
     }
   }
+  if (std::ranges::count(options.server_options, wire::kReportLandingOption) > 0) {
+    if (const std::string line = read_line(); line.starts_with(wire::kLandedIdPrefix)) {
+      updates.front()->landed_id =
+          git::ObjectId::try_parse_hex(line.substr(wire::kLandedIdPrefix.size()));
+    }
+  }
   return std::nullopt;
 }
 

@@ -2,6 +2,7 @@
 
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -23,7 +24,8 @@ struct RefPush {
   git::ObjectId new_id;       // Zero deletes the ref.
   uint64_t refs_version = 0;  // Of the listing that gave `old_id`.
   PushStatus status = PushStatus::pending;
-  std::string reason;  // Why it was rejected.
+  std::string reason;                      // Why it was rejected.
+  std::optional<git::ObjectId> landed_id;  // Of a submit, if the server has reported it.
 
   void reject(std::string cause) {
     status = PushStatus::rejected;

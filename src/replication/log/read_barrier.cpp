@@ -1,5 +1,7 @@
 #include "replication/log/read_barrier.h"
 
+#include "replication/log/barrier_count.h"
+
 namespace weir::replication {
 namespace {
 
@@ -25,6 +27,7 @@ void ReadBarrier::stop() {
 }
 
 StatePtr ReadBarrier::read_current_state(Deadline deadline) {
+  ++thread_barrier_count;
   if (deadline > get_deadline_after(kMinExtendedTimeout)) {
     // The caller waits for the round in progress, and then for its own.
     deadline = round_latency_.extend_deadline(deadline, /*call_count=*/2);

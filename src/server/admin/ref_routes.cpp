@@ -145,8 +145,12 @@ void execute_restoration(const RefRouteParts& parts, Repository& repository, Pus
   push.author = request.identity;
   push.overrides_protection = true;
   const replication::RefUpdate& update = push.updates.front();
-  const nlohmann::json locks =
-      run_unfinalized_step(push, [&] { return describe_affected_locks(repository, update); });
+  nlohmann::json locks;
+  try {
+    locks = describe_affected_locks(repository, update);
+  } catch (const Error& error) {
+    throw PushOutcome(push.is_repeated).record_failure(error);
+  }
   const auto rejections = parts.pushes.execute_push(repository, push);
   if (!rejections.empty()) {
     throw Error(ErrorCode::conflict, "cannot restore {}: {}", quote_text(update.name),

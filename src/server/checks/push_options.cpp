@@ -27,6 +27,8 @@ ParsedPushOptions parse_push_options(std::span<const std::string> options) {
       result.is_import = true;
     } else if (option == wire::kReapplyOption) {
       result.reapplies_commits = true;
+    } else if (option == wire::kReportLandingOption) {
+      result.reports_landed_id = true;
     } else if (const std::string suggestion =
                    suggest_name(option.substr(0, option.find_first_of("=-_: ")),
                                 {"unlock", "import", std::string(wire::kReapplyOption)});

@@ -13,6 +13,7 @@ struct ParsedPushOptions {
   std::vector<std::string> unlocked_paths;  // unlock=PATH
   bool is_import = false;                   // import
   bool reapplies_commits = false;           // reapply
+  bool reports_landed_id = false;           // wire::kReportLandingOption
   std::vector<std::string> kept_paths;      // wire::kKeepLockOptionPrefix
   std::vector<uint64_t> cancelled_nonces;   // wire::kCancelOptionPrefix
   std::vector<std::string> ignored_options;

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "replication/log/barrier_count.h"
 #include "server/http/credentials.h"
 #include "server/peer/node_history.h"
 #include "util/clock.h"
@@ -82,6 +83,7 @@ void RequestDispatcher::handle_request(net::Request& request, net::Response& res
 
 void RequestDispatcher::dispatch_request(net::Request& request, net::Response& response) {
   const Clock::time_point start = Clock::now();
+  const uint64_t barrier_count = replication::thread_barrier_count;
   try {
     router_.dispatch(request, response);
   } catch (const std::exception& exception) {
@@ -89,8 +91,9 @@ void RequestDispatcher::dispatch_request(net::Request& request, net::Response& r
     throw;
   }
   if (spdlog::should_log(spdlog::level::debug)) {
-    spdlog::debug("{}: {} in {:.3f} s", describe_request(request), response.status,
-                  get_seconds_since(start));
+    spdlog::debug("{}: {} in {:.3f} s, with {} barriers", describe_request(request),
+                  response.status, get_seconds_since(start),
+                  replication::thread_barrier_count - barrier_count);
   }
 }
 

@@ -24,6 +24,9 @@ constexpr std::array kRequestHeaders = {"Authorization", "Content-Type", "Accept
 constexpr std::string_view kAnyDiskParameter = "any_disk";
 constexpr std::string_view kRepositoryIdHeader = "Weir-Repository-Id";
 constexpr std::string_view kCannotLoadHeader = "Weir-Cannot-Load";
+// Its value is the repository's id.
+constexpr std::string_view kIfWritableHeader = "Weir-If-Writable";
+constexpr replication::FormatLevel kIfWritableFormatLevel = 6;
 constexpr std::array kResponseHeaders = {"Weir-Error", "Retry-After", "WWW-Authenticate",
                                          "Cache-Control"};
 
@@ -76,6 +79,7 @@ Route WriteForwarder::wrap_route(Route route, net::Handler forward) {
     const bool is_forwarded = request.headers.find(kForwardedHeader).has_value();
     if (!peers_.is_edge() &&
         (is_forwarded || disk_.has_free_space() || peers_.list_voters().empty())) {
+      check_guess(request);
       handler(request, response);
     } else if (is_forwarded) {
       throw Error(ErrorCode::unavailable, "edge {} received a request that was already forwarded",
@@ -88,6 +92,7 @@ Route WriteForwarder::wrap_route(Route route, net::Handler forward) {
 }
 
 void WriteForwarder::register_routes(Router& router, RepositoryRegistry& repositories) {
+  repositories_ = &repositories;
   const auto check_writable = [this, &repositories](net::Request& request,
                                                     net::Response& response) {
     if (!request.parameters.contains(kAnyDiskParameter)) {
@@ -103,21 +108,60 @@ void WriteForwarder::register_routes(Router& router, RepositoryRegistry& reposit
   router.add_route({"GET", std::string(kWritablePath), Access::peer, check_writable});
 }
 
+std::vector<Peer> WriteForwarder::list_voters() {
+  std::vector<Peer> voters = peers_.list_voters(compute_checksum(peers_.get_self().name));
+  const std::scoped_lock lock(mutex_);
+  // It still precedes the voters that are slow or suspected.
+  const auto end = std::ranges::find_if(voters, [&](const Peer& voter) {
+    return peers_.is_slow(voter) || peers_.is_suspected(voter);
+  });
+  std::stable_partition(voters.begin(), end,
+                        [&](const Peer& voter) { return voter.name != refusing_voter_name_; });
+  return voters;
+}
+
+std::optional<replication::RepositoryId> WriteForwarder::find_repository_id(
+    const net::Request& request) const {
+  const auto name = request.parameters.find("repository");
+  const auto repository = name == request.parameters.end()
+                              ? std::nullopt
+                              : find_repository(*replica_.get_state(), name->second);
+  return repository ? std::optional(repository->id) : std::nullopt;
+}
+
+std::optional<WritableVoter> WriteForwarder::guess_voter(const net::Request& request) {
+  const std::vector<Peer> voters = list_voters();
+  const auto repository_id = find_repository_id(request);
+  if (!repository_id || voters.empty() || peers_.is_slow(voters.front()) ||
+      peers_.is_suspected(voters.front()) || !replica_.has_format_level(kIfWritableFormatLevel)) {
+    return std::nullopt;
+  }
+  return WritableVoter{
+      .peer = voters.front(),
+      .condition = net::Headers::Field(kIfWritableHeader, std::to_string(*repository_id))};
+}
+
+void WriteForwarder::check_guess(const net::Request& request) const {
+  const auto id = parse_unsigned(request.headers.find(kIfWritableHeader).value_or(""));
+  if (id && (!disk_.has_free_space() || !replica_.has_probed_quorum() ||
+             !can_load_repository(*repositories_, *id))) {
+    throw Error(ErrorCode::conflict, "voter {} lacks disk space, a quorum or the repository",
+                peers_.get_self().name);
+  }
+}
+
 WritableVoter WriteForwarder::choose_voter(const net::Request& request, bool needs_disk_space) {
   const std::string target = needs_disk_space
                                  ? std::string(kWritablePath)
                                  : fmt::format("{}?{}", kWritablePath, kAnyDiskParameter);
-  const auto name = request.parameters.find("repository");
-  const auto repository = name == request.parameters.end()
-                              ? std::nullopt
-                              : replication::find_repository(*replica_.get_state(), name->second);
+  const auto repository_id = find_repository_id(request);
   std::optional<WritableVoter> chosen_voter;
   std::set<std::string> skipped_names;
   const auto ask_voter = [&](const Peer& voter, const PeerTimeouts& timeouts) {
     net::ClientRequest probe = peers_.make_request(voter, "GET", target, timeouts);
     require_history(*replica_.get_state(), probe.headers);
-    if (repository) {
-      probe.headers.set(kRepositoryIdHeader, std::to_string(repository->id));
+    if (repository_id) {
+      probe.headers.set(kRepositoryIdHeader, std::to_string(*repository_id));
     }
     const net::ClientResponse answer = peers_.send(voter, probe);
     chosen_voter = {voter, replication::deserialize<uint64_t>(answer.body)};
@@ -126,18 +170,9 @@ WritableVoter WriteForwarder::choose_voter(const net::Request& request, bool nee
       throw Error(ErrorCode::not_found, "it cannot load the repository");
     }
   };
-  std::vector<Peer> voters = peers_.list_voters(compute_checksum(peers_.get_self().name));
-  {
-    const std::scoped_lock lock(mutex_);
-    // It still precedes the voters that are slow or suspected.
-    const auto end = std::ranges::find_if(voters, [&](const Peer& voter) {
-      return peers_.is_slow(voter) || peers_.is_suspected(voter);
-    });
-    std::stable_partition(voters.begin(), end,
-                          [&](const Peer& voter) { return voter.name != refusing_voter_name_; });
-  }
   try {
-    peers_.try_peers(voters, needs_disk_space ? "a quorum and disk space" : "a quorum", ask_voter);
+    peers_.try_peers(list_voters(), needs_disk_space ? "a quorum and disk space" : "a quorum",
+                     ask_voter);
   } catch (const Error&) {
     // Many requests, such as an unlock or the deletion of the repository, read no object.
     if (!chosen_voter) {

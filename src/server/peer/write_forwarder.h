@@ -12,7 +12,9 @@ class RepositoryRegistry;
 
 struct WritableVoter {
   Peer peer;
-  uint64_t last_id = 0;  // State::get_last_id() of a current state.
+  uint64_t last_id = 0;  // State::get_last_id() of a current state. Zero for a guess.
+  // For a guess: the header with which the voter refuses a request unless it could be chosen.
+  std::optional<net::Headers::Field> condition;
 };
 
 // Starts `response` with the status and the headers of a voter's `input`, and returns its body.
@@ -38,6 +40,9 @@ class WriteForwarder {
   // Returns another voter that has just shown a quorum. One that cannot load the repository of
   // `request` is the last choice. Throws unavailable.
   WritableVoter choose_voter(const net::Request& request, bool needs_disk_space = true);
+  // Returns the voter that choose_voter() would ask first, without asking it. Returns nullopt if it
+  // is slow or suspected, or if it may not know the condition.
+  std::optional<WritableVoter> guess_voter(const net::Request& request);
   // Makes choose_voter() ask `voter` last, until another has refused. A voter can have a quorum and
   // disk space, and yet be unable to load a repository.
   void record_refusal(const Peer& voter);
@@ -55,12 +60,19 @@ class WriteForwarder {
   void register_routes(Router& router, RepositoryRegistry& repositories);
 
  private:
+  // In the order in which they are asked.
+  std::vector<Peer> list_voters();
+  std::optional<replication::RepositoryId> find_repository_id(const net::Request& request) const;
+  // Throws a refusal if `request` has the header of guess_voter(), and this voter is no good
+  // choice.
+  void check_guess(const net::Request& request) const;
   void forward_request(bool needs_disk_space, net::Request& request, net::Response& response);
 
   replication::Replica& replica_;
   PeerClient& peers_;
   const DiskSpace& disk_;
-  std::mutex mutex_;  // Guards `refusing_voter_name_`.
+  RepositoryRegistry* repositories_ = nullptr;  // Set by register_routes().
+  std::mutex mutex_;                            // Guards `refusing_voter_name_`.
   std::string refusing_voter_name_;
 };
 

@@ -21,6 +21,7 @@ constexpr int kMaxAttemptCount = 3;
 // Leaving a live voter by mistake only costs a repetition. A queued push gets no byte for long.
 constexpr PeerTimeouts kTimeouts{.silent = 2s, .busy = 1h};
 constexpr uint64_t kMaxReportBytes = 2 * kMaxPushCommandBytes;
+constexpr uint64_t kMaxGuessedPushBytes = 512 * kKibibyte;
 
 // Makes one response out of those of several voters: keepalives pass at once, and the report is
 // held back until it is complete.
@@ -71,10 +72,21 @@ net::Headers make_identity_headers(const net::Headers& request_headers, uint64_t
   return headers;
 }
 
+// A push with its own identity needs nothing from a voter before it is sent. If it is small, a
+// wrong guess costs little more than the round trip that a right one saves.
+WritableVoter choose_first_voter(WriteForwarder& forwarder, const ReplayableSource& body,
+                                 const net::Request& request) {
+  const auto size_bytes = parse_unsigned(request.headers.find("Content-Length").value_or(""));
+  const bool may_guess = read_push_identity(request.headers).nonce != 0 && body.can_rewind() &&
+                         size_bytes && *size_bytes <= kMaxGuessedPushBytes;
+  const auto guess = may_guess ? forwarder.guess_voter(request) : std::nullopt;
+  return guess ? *guess : forwarder.choose_voter(request);
+}
+
 // Sets `response.may_have_effect` while a voter may have a whole copy that it has not refused.
 void send_copies(WriteForwarder& forwarder, const PeerClient& peers, ReplayableSource& body,
                  ReportRelay& relay, net::Request& request, net::Response& response) {
-  WritableVoter voter = forwarder.choose_voter(request);
+  WritableVoter voter = choose_first_voter(forwarder, body, request);
   net::Headers headers = make_identity_headers(request.headers, voter.last_id);
   RetrySchedule schedule({.max_attempt_count = kMaxAttemptCount});
   while (true) {
@@ -95,8 +107,12 @@ void send_copies(WriteForwarder& forwarder, const PeerClient& peers, ReplayableS
         return schedule.is_first_attempt() && body.can_rewind() &&
                forwarder.is_isolated(voter.peer);
       };
+      net::Headers copy_headers = headers;
+      if (voter.condition) {
+        copy_headers.set(voter.condition->first, voter.condition->second);
+      }
       const auto input =
-          forwarder.send(voter.peer, request, body, headers, kTimeouts, is_still_needed);
+          forwarder.send(voter.peer, request, body, copy_headers, kTimeouts, is_still_needed);
       if (input->get_status() != 200) {
         is_refused = input->get_status() != 503 || !can_change_voter();
         is_copy_void = net::is_refusal_status(input->get_status());
@@ -114,6 +130,10 @@ void send_copies(WriteForwarder& forwarder, const PeerClient& peers, ReplayableS
       relay.get_output().write(report);
       return;
     } catch (const Error& error) {
+      if (voter.condition && is_copy_void && body.try_rewind()) {
+        voter = forwarder.choose_voter(request);
+        continue;
+      }
       if (is_refused || error.get_code() != ErrorCode::unavailable ||
           !schedule.wait_for_next_attempt() || !response.is_client_connected() ||
           !body.try_rewind()) {

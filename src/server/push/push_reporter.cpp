@@ -1,6 +1,7 @@
 #include "server/push/push_reporter.h"
 
 #include "util/text.h"
+#include "wire/submit.h"
 
 namespace weir::server {
 namespace {
@@ -62,6 +63,9 @@ void PushReporter::report_result(const std::vector<replication::RefRejection>& r
     } else {
       git::append_packet_line(report, "ok " + name);
     }
+  }
+  if (landed_id_) {
+    git::append_packet_line(report, fmt::format("{}{}", wire::kLandedIdPrefix, *landed_id_));
   }
   send_report(report);
 }

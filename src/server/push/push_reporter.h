@@ -25,6 +25,8 @@ class PushReporter {
   void add_warning(std::string_view text);
   // Shows the line `text` in the same way.
   void add_message(std::string_view text);
+  // Adds the line `option new-oid` of report-status-v2 to the result of a submit.
+  void set_landed_id(const git::ObjectId& id) { landed_id_ = id; }
 
   // `rejections` is in ascending index. Every other ref is reported as updated.
   void report_result(const std::vector<replication::RefRejection>& rejections);
@@ -40,6 +42,7 @@ class PushReporter {
   const ReceivePackRequest& request_;
   net::Response& response_;
   Bytes messages_;
+  std::optional<git::ObjectId> landed_id_;
   size_t warning_count_ = 0;
   Sink& output_;
 };

@@ -38,10 +38,11 @@ prometheus::Counter& add_push_counter(Metrics& metrics, const std::string& outco
 class Push {
  public:
   Push(const SegmentReplicator& replicator, const DiskSpace& disk, storage::IngestOptions options,
-       Repository& repository, const PushRequest& request)
+       Repository& repository, const PushRequest& request, PushOutcome& outcome)
       : replicator_(replicator),
         repository_(repository),
         request_(request),
+        outcome_(outcome),
         copy_checker_(repository.make_copy_checker()),
         options_(std::move(options)) {
     begin_proposal();
@@ -62,34 +63,34 @@ class Push {
  private:
   // A refusal of this copy says nothing about the others until the push is finalized.
   std::vector<RefRejection> execute_repetition() {
+    std::vector<RefRejection> rejections;
+    std::optional<Error> refusal;
     try {
-      return finalize(execute_copy());
-    } catch (const UnknownPushOutcome&) {
-      throw;
+      rejections = execute_copy();
     } catch (const Error& error) {
       // The push stays open, because a further copy may succeed on another node.
       if (error.get_code() == ErrorCode::unavailable || error.get_code() == ErrorCode::overloaded) {
-        throw UnknownPushOutcome(error.what());
-      }
-      std::vector<RefRejection> rejections(request_.updates.size(), {.reason = error.what()});
-      for (size_t index = 0; index < rejections.size(); ++index) {
-        rejections[index].update_index = index;
-      }
-      rejections = finalize(std::move(rejections));
-      if (rejections.size() == request_.updates.size()) {
         throw;
       }
-      return rejections;
+      refusal = error;
+      for (size_t index = 0; index < request_.updates.size(); ++index) {
+        rejections.push_back({.update_index = index, .reason = error.what()});
+      }
     }
+    rejections = finalize(std::move(rejections));
+    if (refusal && rejections.size() == request_.updates.size()) {
+      throw Error(*refusal);
+    }
+    return rejections;
   }
 
   // Returns `rejections` without the updates that another copy has made.
   std::vector<RefRejection> finalize(std::vector<RefRejection> rejections) {
     if (!rejections.empty()) {
-      const std::vector<uint64_t> applied_indexes = run_unfinalized_step(request_, [&] {
-        return repository_.get_replica().submit(replication::FinalizePush{
-            repository_.get_id(), request_.identity, request_.author, request_.updates});
-      });
+      const std::vector<uint64_t> applied_indexes =
+          repository_.get_replica().submit(replication::FinalizePush{
+              repository_.get_id(), request_.identity, request_.author, request_.updates});
+      outcome_.record_finalization();
       std::erase_if(rejections, [&](const RefRejection& rejection) {
         return std::ranges::binary_search(applied_indexes, rejection.update_index);
       });
@@ -101,10 +102,12 @@ class Push {
     RetrySchedule schedule({.max_attempt_count = kMaxCommitAttempts});
     do {
       const Snapshot snapshot = read_snapshot_outside_sweep(
-          repository_, pack_ ? repository_.read_refs() : read_refs_for_push(repository_, request_));
+          repository_,
+          pack_ ? repository_.read_refs() : read_refs_for_push(repository_, request_, outcome_));
       if (!pack_ || options_.epoch != snapshot.record.epoch) {
         verify_objects(snapshot);
       }
+      outcome_.record_objects();
       std::vector<CheckedUpdate> updates =
           validate_updates(request_.updates, *pack_, repository_.get_algorithm());
       std::vector<proto::EntryDeletion> deletions = list_replaced_entries(snapshot);
@@ -255,14 +258,16 @@ class Push {
     command.push.segments = propose_segments();
     try {
       return proposal_->commit(command);
-    } catch (const UnknownCommitOutcome& error) {
-      throw UnknownPushOutcome(error.what());
+    } catch (const UnknownCommitOutcome&) {
+      outcome_.record_uncertainty();
+      throw;
     }
   }
 
   const SegmentReplicator& replicator_;
   Repository& repository_;
   const PushRequest& request_;
+  PushOutcome& outcome_;
   storage::CopyChecker copy_checker_;
   storage::IngestOptions options_;
   std::optional<storage::IngestedPack> pack_;
@@ -290,14 +295,13 @@ RefSnapshot read_refs_with_spooling(Repository& repository, const PushRequest& r
 
 }  // namespace
 
-RefSnapshot read_refs_for_push(Repository& repository, const PushRequest& request) {
+RefSnapshot read_refs_for_push(Repository& repository, const PushRequest& request,
+                               PushOutcome& outcome) {
   try {
-    return read_refs_with_spooling(repository, request);
+    return request.refs ? *request.refs : read_refs_with_spooling(repository, request);
   } catch (const Error& error) {
-    // A repetition adds the same text to each failure of its own.
-    if (request.may_be_resent && !request.is_repeated &&
-        error.get_code() == ErrorCode::unavailable) {
-      throw UnknownPushOutcome(error.what());
+    if (request.may_be_resent && error.get_code() == ErrorCode::unavailable) {
+      outcome.record_uncertainty();
     }
     throw;
   }
@@ -316,11 +320,22 @@ PushService::PushService(const SegmentReplicator& replicator, const DiskSpace& d
 
 std::vector<RefRejection> PushService::execute_push(Repository& repository,
                                                     const PushRequest& request) {
+  PushOutcome outcome(request.is_repeated);
+  try {
+    return execute_push(repository, request, outcome);
+  } catch (const Error& error) {
+    throw outcome.record_failure(error);
+  }
+}
+
+std::vector<RefRejection> PushService::execute_push(Repository& repository,
+                                                    const PushRequest& request,
+                                                    PushOutcome& outcome) {
   const Clock::time_point start = Clock::now();
   try {
     repository.get_replica().require_format_level(replication::kMinWritableFormatLevel, "a push");
     std::vector<RefRejection> rejections =
-        Push(replicator_, disk_, ingest_options_, repository, request).execute();
+        Push(replicator_, disk_, ingest_options_, repository, request, outcome).execute();
     (rejections.empty() ? accepted_count_ : rejected_count_).Increment();
     duration_.Observe(get_seconds_since(start));
     return rejections;

@@ -5,6 +5,7 @@
 #include "replication/model/update_refs.h"
 #include "server/checks/push_options.h"
 #include "server/durability/segment_replicator.h"
+#include "server/push/push_outcome.h"
 #include "server/repository/disk_space.h"
 #include "server/repository/repository.h"
 #include "storage/ingest/ingested_pack.h"
@@ -22,6 +23,8 @@ struct PushRequest {
   bool overrides_protection = false;  // Only for an administrator's restoration of a ref.
   git::ObjectId undone_value;         // Of a restoration: the new value of the undone change.
   ParsedPushOptions options;
+  // From a barrier that began after the request. Without it, the push takes a barrier of its own.
+  std::optional<RefSnapshot> refs;
 
   // Verifies the pushed objects and stages their segments. Empty if the push carries no objects.
   std::function<storage::IngestedPack(storage::SegmentStore&, const storage::ObjectReader&,
@@ -31,33 +34,12 @@ struct PushRequest {
   std::function<void()> spool_pack;
 };
 
-// As Repository::read_refs(). A client gets keepalives only once its whole request is received, so
-// the pack is spooled if the barrier is slow or the push has to wait for a sweep. If the barrier
-// fails and `request.may_be_resent`, it throws UnknownPushOutcome: this node's state may lack an
-// earlier copy that has taken effect.
-RefSnapshot read_refs_for_push(Repository& repository, const PushRequest& request);
-
-// Thrown when a transaction of the push may have been submitted and no result came: it may or may
-// not take effect.
-class UnknownPushOutcome : public Error {
- public:
-  explicit UnknownPushOutcome(std::string_view cause)
-      : Error(ErrorCode::unavailable,
-              "the push may or may not have taken effect; fetch to find out ({})", cause) {}
-};
-
-// Runs a step of `request` that cannot finalize it. If it fails in a repetition, an earlier copy
-// may still take effect, so the error becomes UnknownPushOutcome.
-auto run_unfinalized_step(const PushRequest& request, auto step) {
-  try {
-    return step();
-  } catch (const Error& error) {
-    if (request.is_repeated) {
-      throw UnknownPushOutcome(error.what());
-    }
-    throw;
-  }
-}
+// Returns `request.refs`, or else does as Repository::read_refs(). A client gets keepalives only
+// once its whole request is received, so the pack is spooled if the barrier is slow or the push has
+// to wait for a sweep. If the barrier fails and `request.may_be_resent`, the outcome is unknown:
+// this node's state may lack an earlier copy that has taken effect.
+RefSnapshot read_refs_for_push(Repository& repository, const PushRequest& request,
+                               PushOutcome& outcome);
 
 // For voters: wrap the route's handler with WriteForwarder. Thread-safe.
 class PushService {
@@ -68,7 +50,11 @@ class PushService {
 
   // Returns the rejected updates, in ascending index. Every other update has taken effect, and is
   // synced with its objects on a majority of the voters.
-  // After any Error other than UnknownPushOutcome, no ref has changed.
+  // Pass an Error that it throws to `outcome.record_failure()`.
+  std::vector<replication::RefRejection> execute_push(Repository& repository,
+                                                      const PushRequest& request,
+                                                      PushOutcome& outcome);
+  // The same, but it throws what PushOutcome::record_failure() returns.
   std::vector<replication::RefRejection> execute_push(Repository& repository,
                                                       const PushRequest& request);
 

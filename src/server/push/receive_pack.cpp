@@ -1,5 +1,6 @@
 #include "server/push/receive_pack.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include "replication/model/refs.h"
@@ -103,7 +104,7 @@ PushRequest make_push_request(const ReceivePackRequest& commands, const net::Req
 
 // `push` must not move afterwards.
 void attach_pack(PushRequest& push, ReadAheadSource& pack, bool is_administrator,
-                 PushReporter& reporter, net::Response& response) {
+                 PushReporter& reporter) {
   push.spool_pack = [&pack] { pack.read_ahead(); };
   push.ingest = [&, is_administrator](auto& store, const auto& reader,
                                       storage::IngestOptions options) {
@@ -114,9 +115,7 @@ void attach_pack(PushRequest& push, ReadAheadSource& pack, bool is_administrator
       };
     }
     options.reserve_memory = AdmissionController::RequestScope::reserve_work_memory;
-    storage::IngestedPack ingested = storage::ingest_pack(store, reader, pack, options);
-    response.may_have_effect = true;
-    return ingested;
+    return storage::ingest_pack(store, reader, pack, options);
   };
 }
 
@@ -141,9 +140,10 @@ void warn_of_unset_default_branch(Repository& repository, PushReporter& reporter
   }
 }
 
-// Throws UnknownPushOutcome if an earlier copy of the push may have made a rejected update.
+// Throws, with an unknown outcome, if an earlier copy of the push may have made a rejected update.
 void check_rejections_definite(Repository& repository, const PushRequest& push,
-                               std::span<const replication::RefRejection> rejections) {
+                               std::span<const replication::RefRejection> rejections,
+                               PushOutcome& outcome) {
   // A submit is recognized by its commits, so the refusal of one speaks for all copies.
   if (rejections.empty() || is_submit(push)) {
     return;
@@ -153,14 +153,30 @@ void check_rejections_definite(Repository& repository, const PushRequest& push,
   for (const replication::RefRejection& rejection : rejections) {
     updates.push_back(push.updates[rejection.update_index]);
   }
-  if (const auto outcome =
+  if (const auto cause =
           find_earlier_copy(repository, push.author, updates, rejections.front().reason)) {
-    throw UnknownPushOutcome(*outcome);
+    outcome.record_uncertainty();
+    throw Error(*cause);
+  }
+}
+
+// The steps of `push` that need a current state and precede its execution. The barrier that
+// confirms the token serves the execution too.
+void prepare_push(const ReceivePackRouteParts& parts, Repository& repository,
+                  const net::Request& request, PushRequest& push, PushOutcome& outcome) {
+  if (parts.requires_tokens) {
+    push.refs = read_refs_for_push(repository, push, outcome);
+    TokenAuthorizer::confirm_push_token(*push.refs->state, request, repository.get_id());
+  }
+  if (!push.options.cancelled_nonces.empty()) {
+    read_refs_for_push(repository, push, outcome);  // Spools the pack while there is no quorum.
+    cancel_pushes(repository, push.author, push.options.cancelled_nonces);
+    push.refs.reset();  // A cancelled push may have taken effect just before.
   }
 }
 
 // The whole request is read before the commit, so nothing that the client does can fail a push that
-// has taken effect. Any exception but a definite Error leaves `response.may_have_effect` set.
+// has taken effect.
 void receive_push(const ReceivePackRouteParts& parts, const std::shared_ptr<SubmitService>& submits,
                   const std::shared_ptr<DiskProbe>& disk_probe, net::Request& request,
                   net::Response& response) {
@@ -182,61 +198,49 @@ void receive_push(const ReceivePackRouteParts& parts, const std::shared_ptr<Subm
   });
   // Only a nonce that the client has generated is the same in all copies.
   const bool may_be_resent = !can_fail_over || request.headers.find(kGeneratedNonceHeader);
-  const auto report_unknown_outcome = [&](const UnknownPushOutcome& error) {
-    response.may_have_effect = true;
-    discard_rest_after_failure(reader);
-    reporter.report_unknown_outcome(error);
-  };
+  PushOutcome outcome;
+  const absl::Cleanup record_effect = [&] { response.may_have_effect = outcome.may_have_effect(); };
   std::vector<replication::RefRejection> rejections;
   try {
     ReadAheadSource pack(reader, parts.replica.get_options().data_directory, parts.disk);
     PushRequest push = make_push_request(commands, request, reporter);
     push.may_be_resent = may_be_resent;
-    response.may_have_effect = push.is_repeated || !commands.has_pack();
+    outcome = PushOutcome(push.is_repeated);
     if (commands.has_pack()) {
-      attach_pack(push, pack, request.is_administrator, reporter, response);
+      attach_pack(push, pack, request.is_administrator, reporter);
+    } else {
+      discard_rest(reader);
     }
-    const auto ticket = run_unfinalized_step(push, [&] {
-      if (!commands.has_pack()) {
-        discard_rest(reader);
-      }
-      return parts.admission.admit(
-          CostClass::push, {.deadline = Deadline::max(), .has_keepalives = commands.uses_sideband});
-    });
-    run_unfinalized_step(push, [&] {
-      if (parts.requires_tokens) {
-        TokenAuthorizer::confirm_push_token(*read_refs_for_push(*repository, push).state, request,
-                                            repository->get_id());
-      }
-      if (!push.options.cancelled_nonces.empty()) {
-        read_refs_for_push(*repository, push);  // Spools the pack while there is no quorum.
-        cancel_pushes(*repository, push.author, push.options.cancelled_nonces);
-      }
-    });
+    const auto ticket = parts.admission.admit(
+        CostClass::push, {.deadline = Deadline::max(), .has_keepalives = commands.uses_sideband});
+    prepare_push(parts, *repository, request, push, outcome);
     rejections = is_submit(push)
-                     ? execute_submit(parts.pushes, *submits, *repository, push, reporter)
-                     : parts.pushes.execute_push(*repository, push);
+                     ? execute_submit(parts.pushes, *submits, *repository, push, outcome, reporter)
+                     : parts.pushes.execute_push(*repository, push, outcome);
     if (may_be_resent) {
-      check_rejections_definite(*repository, push, rejections);
+      check_rejections_definite(*repository, push, rejections, outcome);
     }
-  } catch (const UnknownPushOutcome& error) {
-    report_unknown_outcome(error);
-    return;
   } catch (const Error& error) {
-    if (const auto outcome = may_be_resent ? find_earlier_copy(*repository, request.identity,
-                                                               commands.updates, error.what())
-                                           : std::nullopt) {
-      report_unknown_outcome(*outcome);
+    Error failure = outcome.record_failure(error);
+    if (may_be_resent && !outcome.is_unknown()) {
+      if (const auto cause =
+              find_earlier_copy(*repository, request.identity, commands.updates, error.what())) {
+        outcome.record_uncertainty();
+        failure = outcome.record_failure(*cause);
+      }
+    }
+    if (outcome.is_unknown()) {
+      discard_rest_after_failure(reader);
+      reporter.report_unknown_outcome(failure);
       return;
     }
-    response.may_have_effect = false;
     if (error.get_code() != ErrorCode::overloaded) {
       discard_rest(reader);
     }
     reporter.report_failure(explain_failure(commands, error));
     return;
   }
-  response.may_have_effect = rejections.size() < commands.updates.size();
+  outcome.record_result(rejections.size() < commands.updates.size());
   discard_rest_after_failure(reader);  // A refusal or a repetition may not have needed the pack.
   warn_of_unset_default_branch(*repository, reporter);
   reporter.report_result(rejections);

@@ -23,15 +23,15 @@ bool is_landed_submit(const replication::State& state, replication::RepositoryId
 
 }  // namespace
 
-std::optional<UnknownPushOutcome> find_earlier_copy(Repository& repository, std::string_view author,
-                                                    std::span<const replication::RefUpdate> updates,
-                                                    std::string_view cause) {
+std::optional<Error> find_earlier_copy(Repository& repository, std::string_view author,
+                                       std::span<const replication::RefUpdate> updates,
+                                       std::string_view cause) {
   const replication::StatePtr state = repository.get_replica().get_state();
   std::map<std::string_view, const replication::RefUpdate*> updates_by_name;
   for (const replication::RefUpdate& update : updates) {
     if (is_landed_submit(*state, repository.get_id(), update)) {
-      return UnknownPushOutcome(
-          fmt::format("commit {} has landed before; this request: {}", update.new_value, cause));
+      return Error(ErrorCode::unavailable, "commit {} has landed before; this request: {}",
+                   update.new_value, cause);
     }
     // With the current old value it is a new push, whose refusal has a cause to report.
     const auto ref = find_ref(*state, repository.get_id(), update.name);
@@ -42,7 +42,7 @@ std::optional<UnknownPushOutcome> find_earlier_copy(Repository& repository, std:
   if (updates_by_name.empty()) {
     return std::nullopt;
   }
-  std::optional<UnknownPushOutcome> outcome;
+  std::optional<Error> outcome;
   const uint64_t last_id = state->get_last_id();
   visit_ref_changes(*state, repository.get_id(), last_id - std::min(last_id, kResendWindowIdCount),
                     [&](const replication::RefChangeRecord& change) {
@@ -50,9 +50,10 @@ std::optional<UnknownPushOutcome> find_earlier_copy(Repository& repository, std:
                       if (entry != updates_by_name.end() && change.author == author &&
                           change.old_value == entry->second->old_value &&
                           change.new_value == entry->second->new_value) {
-                        outcome.emplace(fmt::format(
-                            "you have made the same update of {} before; this request: {}",
-                            quote_text(change.name), cause));
+                        outcome =
+                            Error(ErrorCode::unavailable,
+                                  "you have made the same update of {} before; this request: {}",
+                                  quote_text(change.name), cause);
                       }
                       return !outcome;
                     });

@@ -3,14 +3,16 @@
 
 #pragma once
 
-#include "server/push/push_service.h"
+#include "replication/model/update_refs.h"
+#include "server/repository/repository.h"
 
 namespace weir::server {
 
-// Returns the error to report instead of `cause`, if `author` has recently made one of `updates`,
-// or one of them is a submit that has landed. It reads this node's state and needs no quorum.
-std::optional<UnknownPushOutcome> find_earlier_copy(Repository& repository, std::string_view author,
-                                                    std::span<const replication::RefUpdate> updates,
-                                                    std::string_view cause);
+// Returns the cause of an unknown outcome, to report instead of `cause`, if `author` has recently
+// made one of `updates`, or one of them is a submit that has landed. It reads this node's state and
+// needs no quorum.
+std::optional<Error> find_earlier_copy(Repository& repository, std::string_view author,
+                                       std::span<const replication::RefUpdate> updates,
+                                       std::string_view cause);
 
 }  // namespace weir::server

@@ -62,10 +62,11 @@ uint64_t count_uploaded_commits(const storage::IngestedPack& pack,
 
 // Stores the objects of `request`, and notes in `submit` which commits are new.
 void store_objects(PushService& pushes, Repository& repository, const PushRequest& request,
-                   proto::SubmitRequest& submit) {
-  PushRequest upload{.author = request.author, .spool_pack = request.spool_pack};
+                   RefSnapshot refs, PushOutcome& outcome, proto::SubmitRequest& submit) {
+  PushRequest upload{
+      .author = request.author, .refs = std::move(refs), .spool_pack = request.spool_pack};
   if (request.ingest) {
-    submit.set_last_id_before_upload(repository.get_replica().get_state()->get_last_id());
+    submit.set_last_id_before_upload(upload.refs->state->get_last_id());
     upload.ingest = [&](storage::SegmentStore& store, const storage::ObjectReader& reader,
                         const storage::IngestOptions& options) {
       storage::IngestedPack pack = request.ingest(store, reader, options);
@@ -74,7 +75,7 @@ void store_objects(PushService& pushes, Repository& repository, const PushReques
       return pack;
     };
   }
-  pushes.execute_push(repository, upload);
+  pushes.execute_push(repository, upload, outcome);
 }
 
 // For a submit that had nothing left to land. Once a repetition has been answered the submit is
@@ -119,17 +120,18 @@ bool is_submit(const PushRequest& request) {
 std::vector<replication::RefRejection> execute_submit(PushService& pushes, SubmitService& submits,
                                                       Repository& repository,
                                                       const PushRequest& request,
+                                                      PushOutcome& outcome,
                                                       PushReporter& reporter) {
   if (request.updates.size() > 1) {
     throw Error(ErrorCode::invalid_input, "a submit must be the only ref of its push");
   }
   proto::SubmitRequest submit = make_submit_request(repository, request);
   const bool is_upload = request.updates.front().name == wire::kUploadRef;
-  run_unfinalized_step(request, [&] {
-    if (is_upload || should_store_objects(read_refs_for_push(repository, request), submit)) {
-      store_objects(pushes, repository, request, submit);
-    }
-  });
+  if (RefSnapshot refs = read_refs_for_push(repository, request, outcome);
+      is_upload || should_store_objects(refs, submit)) {
+    store_objects(pushes, repository, request, std::move(refs), outcome, submit);
+  }
+  outcome.record_objects();
   if (is_upload) {
     return {};
   }
@@ -145,12 +147,18 @@ std::vector<replication::RefRejection> execute_submit(PushService& pushes, Submi
       }
     }
   } catch (const Error& error) {
-    throw UnknownPushOutcome(fmt::format("{}; it is safe to submit again", error.what()));
+    outcome.record_uncertainty();
+    throw Error(error.get_code(), "{}; it is safe to submit again", error.what());
   }
   if (!result.refusal().empty()) {
     return {{0, result.refusal()}};
   }
   report_commits(result, submit.branch(), reporter);
+  // After an earlier landing, only the landing query knows which copy stands on the branch.
+  if (request.options.reports_landed_id && !result.has_landed_before() &&
+      !result.commits().empty() && result.commits().rbegin()->submitted_id() == submit.tip()) {
+    reporter.set_landed_id(git::ObjectId::from_bytes(result.commits().rbegin()->landed_id()));
+  }
   return {};
 }
 

@@ -16,6 +16,6 @@ bool is_submit(const PushRequest& request);
 std::vector<replication::RefRejection> execute_submit(PushService& pushes, SubmitService& submits,
                                                       Repository& repository,
                                                       const PushRequest& request,
-                                                      PushReporter& reporter);
+                                                      PushOutcome& outcome, PushReporter& reporter);
 
 }  // namespace weir::server

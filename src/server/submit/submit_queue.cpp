@@ -13,6 +13,22 @@ constexpr size_t kMaxBatchCount = 256;
 constexpr uint64_t kMaxBatchBytes = 16 * kMebibyte;
 // How long a batch is built again while pushes to the branch come first.
 constexpr std::chrono::seconds kMaxRaceDuration{30};
+// A voter that lags for longer takes a barrier, whose failure names the cause.
+constexpr std::chrono::seconds kMaxCatchUpDuration{1};
+
+// Each submit has passed a barrier on the voter that received it. So a state that has reached
+// `sequence`, the latest of theirs, is current for all of them. Zero stands for an unknown one.
+RefSnapshot read_refs_at(Repository& repository, replication::Sequence sequence) {
+  if (sequence > 0) {
+    replication::StatePtr state = repository.get_replica().wait_for_change(
+        sequence - 1, get_deadline_after(kMaxCatchUpDuration));
+    const auto record = find_repository(*state, repository.get_name());
+    if (state->get_position().sequence >= sequence && record && record->id == repository.get_id()) {
+      return {std::move(state), *record};
+    }
+  }
+  return repository.read_refs();
+}
 
 }  // namespace
 
@@ -92,7 +108,12 @@ size_t SubmitQueue::land_batch(Repository& repository, const Batch& batch) {
 
 size_t SubmitQueue::try_land_batch(Repository& repository, const Batch& batch,
                                    bool needs_exact_lock_fence) {
-  const Snapshot snapshot = read_snapshot_outside_sweep(repository);
+  const auto [oldest, newest] = std::ranges::minmax(
+      batch, {}, [](const Entry* entry) { return entry->request.applied_sequence(); });
+  const replication::Sequence sequence =
+      oldest->request.applied_sequence() == 0 ? 0 : newest->request.applied_sequence();
+  const Snapshot snapshot =
+      read_snapshot_outside_sweep(repository, read_refs_at(repository, sequence));
   BatchBuilder builder(repository, snapshot, batch.front()->request.branch(),
                        needs_exact_lock_fence);
   size_t count = 0;

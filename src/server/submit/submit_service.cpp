@@ -57,8 +57,8 @@ proto::SubmitResult SubmitService::land_submit(Repository& repository,
 
 // All voters try the same order, that of the names.
 proto::SubmitResult SubmitService::send_to_queue(Repository& repository,
-                                                 const proto::SubmitRequest& request,
-                                                 bool& is_repeated) {
+                                                 proto::SubmitRequest request, bool& is_repeated) {
+  request.set_applied_sequence(repository.get_replica().get_state()->get_position().sequence);
   for (const Peer& voter : repository.get_replica().get_membership().list_active_voters()) {
     if (voter.name == peers_.get_self().name) {
       break;

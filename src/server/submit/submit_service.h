@@ -27,7 +27,7 @@ class SubmitService {
 
  private:
   // Sets `is_repeated` if it has asked more than one voter.
-  proto::SubmitResult send_to_queue(Repository& repository, const proto::SubmitRequest& request,
+  proto::SubmitResult send_to_queue(Repository& repository, proto::SubmitRequest request,
                                     bool& is_repeated);
   proto::SubmitResult call_voter(const Peer& voter, const proto::SubmitRequest& request);
   void serve_voter(net::Request& request, net::Response& response);

@@ -26,7 +26,7 @@ void run_push(Console& console, client::PushCommand command) {
   std::vector<std::string> lines;
   bool has_rejection = false;
   for (const client::PushedRef& ref : result.refs) {
-    const bool is_rejected = ref.outcome == client::PushOutcome::rejected;
+    const bool is_rejected = ref.outcome == client::RefOutcome::rejected;
     has_rejection |= is_rejected;
     refs.push_back({{"name", ref.name},
                     {"old", to_json(ref.old_id)},

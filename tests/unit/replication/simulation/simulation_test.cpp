@@ -86,7 +86,6 @@ TEST(BarrierSimulation, MissesNoPublishedEntry) {
   EXPECT_GT(total.barrier_count, 10 * seed_count);
   EXPECT_GT(total.lagging_barrier_count, seed_count);
   EXPECT_GT(total.later_epoch_barrier_count, seed_count);
-  fmt::print("{} {} {}\n", total.barrier_count, total.lagging_barrier_count,
 }
 
 TEST(BarrierSimulation, FindsEachDefect) {
