@@ -14,6 +14,8 @@ later one supersedes says so at its top.
 ## Replication
 
 - [The log on etcd: unconditional puts, numbered by revision](replicated-log.md)
+- [A read barrier without a sync](staged-heads.md)
+- [A small push or submit in few sequential steps](few-steps.md)
 - [The replicated state: one copy-on-write sorted map](replicated-state.md)
 - [When an etcd member may start](rejoin.md)
 - [The push path: one file per push, copied to each voter's own queue](push-path.md) (superseded in part)
@@ -451,7 +453,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [A staging clone with no option suspended a healthy production cluster](bugs/staging-clone-suspends-production.md)
 - [A stale quorum sample recorded a replacement as a clone](bugs/stale-quorum-sample-records-clone.md)
 - [A former leader served stale refs after a handover](bugs/stale-read-after-handover.md)
-- [A pack that waits for the object store can lose its segment (open)](bugs/stalled-pack-loses-segment.md)
+- [A pack that waited for the object store lost its segment](bugs/stalled-pack-loses-segment.md)
 - [Any status 404 counted as a voter's agreement](bugs/status-404-counts-as-agreement.md)
 - [`weir status` in a mount read every tree outside the profile](bugs/status-expands-sparse-index.md)
 - [`weir status` in a mount called lstat for every file](bugs/status-in-mount-stats-every-file.md)

@@ -154,7 +154,7 @@ std::vector<PeerEndpoint> make_voter_endpoints(const PeerContext& context) {
           make_endpoint<ReadRecordedPositionCall>(context),
           make_endpoint<ConfirmHistoryCall>(context),
           make_endpoint<ConfirmEntriesCall>(context),
-          make_endpoint<ReadLatencyCall>(context),
+          make_endpoint<ReadLatencyCall>(context, kOpenToEdges),
           make_endpoint<ReadReachableCountCall>(context),
           make_endpoint<AnnounceReplacementCall>(context),
           make_endpoint<ReplaceVoterCall>(context)};

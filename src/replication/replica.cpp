@@ -377,6 +377,14 @@ bool Replica::is_voter_slow(const std::string& name) const {
   return implementation_->slow_voters && implementation_->slow_voters->is_slow(name);
 }
 
+bool Replica::is_voter_degraded(const std::string& name) const {
+  return implementation_->latency_monitor && implementation_->latency_monitor->is_degraded(name);
+}
+
+bool Replica::has_degraded_disk() const {
+  return implementation_->latency_monitor && implementation_->latency_monitor->has_degraded_disk();
+}
+
 int64_t Replica::get_unix_time() {
   return implementation_->clock.get_unix_time();
 }

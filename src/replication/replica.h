@@ -77,6 +77,9 @@ class Replica final : public ReplicatedLog {
   int64_t get_max_unix_time();
   // On an edge: whether that voter has lately been much slower than another.
   bool is_voter_slow(const std::string& name) const;
+  // On a voter: see peer/degraded_voters.h and LatencyMonitor::has_degraded_disk().
+  bool is_voter_degraded(const std::string& name) const;
+  bool has_degraded_disk() const;
   ReplicaStatus get_status() const;
   BarrierCounts get_barrier_counts() const;
   // A hint that costs no round trip: whether this is a voter whose latest probe found a quorum.

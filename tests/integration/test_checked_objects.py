@@ -97,7 +97,12 @@ def test_a_backup_outlives_the_deletion_of_an_object(start_project):
         response = connection.getresponse()
         url = project.cluster.get_url(project.name)
         send_push(url, [(commit.id, ZERO_ID, "refs/heads/topic")], b"")
-        wait_until(lambda: key not in project.list_keys(), "the object is deleted")
+        wait_until(
+            lambda: project.get_status()["object_store"]["segment_count"] == len(kept_keys),
+            "a rewrite replaces the segment",
+        )
+        # The leader would wait for the backup, for up to a day.
+        project.proxy.store.send_request("DELETE", f"/{key}")
         files = read_backup_files(response)
 
     [repository] = json.loads(files["manifest"])["repositories"]

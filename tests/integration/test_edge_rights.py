@@ -36,6 +36,7 @@ def edge_context(secure):
 def test_key_of_an_edge_changes_nothing(secure, edge_context):
     voter = secure.cluster.voters[0]
     reading_calls = "register head entries snapshot status clock cluster-time format-level".split()
+    reading_calls.append("latency")
     checked_count = 0
     for route in voter.call_admin("GET", "routes")["routes"]:
         pattern, name = route["pattern"], route["pattern"].rpartition("/")[2]

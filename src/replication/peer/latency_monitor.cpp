@@ -69,6 +69,26 @@ std::vector<Member> LatencyMonitor::list_faster_voters() const {
   return detector_.list_faster_voters();
 }
 
+bool LatencyMonitor::is_degraded(const std::string& voter_name) const {
+  const std::scoped_lock lock(mutex_);
+  return degraded_voters_.contains(voter_name);
+}
+
+bool LatencyMonitor::has_degraded_disk() const {
+  std::unique_lock lock(mutex_);
+  if (!degraded_voters_.contains(options_.self.name) ||
+      get_disk_latency() < DegradedVoters::kMinLatency) {
+    return false;
+  }
+  lock.unlock();
+  std::vector<Member> voters = peers_.get_membership().list_active_voters();
+  const size_t majority = get_majority(voters.size());
+  std::erase_if(voters, [&](const Member& voter) { return is_degraded(voter.name); });
+  const auto has_quorum = [](const auto& status) { return status && status->report.has_quorum; };
+  return std::cmp_greater_equal(std::ranges::count_if(peers_.read_statuses(voters, {}), has_quorum),
+                                majority);
+}
+
 size_t LatencyMonitor::count_reachable_voters(const std::stop_token& stop_token) const {
   const std::vector<Member> voters = peers_.get_membership().list_active_voters();
   const Deadline deadline = get_deadline_after(kProbeTimeout);
@@ -136,6 +156,11 @@ void LatencyMonitor::measure_round(const std::stop_token& stop_token) {
   const std::scoped_lock lock(mutex_);
   quorum_latency_ = round_trips.at(get_majority(voters.size()) - 1) + get_disk_latency();
   reachable_others_ = others;
+  std::map<std::string, Milliseconds> latencies_by_name = {{options_.self.name, quorum_latency_}};
+  for (const auto& [voter, latency] : others) {
+    latencies_by_name.emplace(voter.name, latency);
+  }
+  degraded_voters_.record_round(Clock::now(), latencies_by_name, voters.size());
   detector_.record_round(Clock::now(), quorum_latency_, std::move(others));
 }
 
@@ -184,6 +209,10 @@ void SlowVoterMonitor::measure_round(const std::stop_token& stop_token) {
     latencies[index] = {voters[index], has_answered
                                            ? std::chrono::ceil<Milliseconds>(Clock::now() - start)
                                            : kProbeTimeout};
+    // A voter of release 0.5.0 refuses the call, and its barrier includes a sync.
+    latencies[index].quorum_latency += Milliseconds(
+        peers_.try_call(voters[index], ReadLatencyCall{}, start + kProbeTimeout, stop_token)
+            .value_or(0));
   });
   const std::scoped_lock lock(mutex_);
   std::map<std::string, SlowVoterDetector> detectors;

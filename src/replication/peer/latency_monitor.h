@@ -1,4 +1,4 @@
-// Finds out whether the leader's link slows the cluster. Every barrier and append passes through
+// Finds out whether the leader's link slows the cluster. Every append passes through
 // the leader, and Raft keeps a leader for as long as its heartbeats arrive, however late.
 
 #pragma once
@@ -7,6 +7,7 @@
 #include <map>
 
 #include "platform/threads.h"
+#include "replication/peer/degraded_voters.h"
 #include "replication/peer/voter_client.h"
 
 namespace weir::replication {
@@ -45,6 +46,10 @@ class LatencyMonitor {
 
   Milliseconds get_quorum_latency() const;
   std::vector<Member> list_faster_voters() const;
+  bool is_degraded(const std::string& voter_name) const;
+  // Whether this voter is degraded, its disk alone is slow enough for that, and a majority of the
+  // voters has a quorum without it. Only if the first two hold does it ask the others.
+  bool has_degraded_disk() const;
 
   // Asks the active voters now. The count includes this voter.
   size_t count_reachable_voters(const std::stop_token& stop_token) const;
@@ -64,6 +69,7 @@ class LatencyMonitor {
   mutable std::mutex mutex_;  // Guards the fields up to the tasks.
   Milliseconds quorum_latency_;
   SlowVoterDetector detector_;
+  DegradedVoters degraded_voters_;
   std::vector<VoterLatency> reachable_others_;  // Those that answered in the last round.
   std::array<Milliseconds, 2> sync_times_{};    // Of the latest probes, the newest last.
   std::optional<Clock::time_point> sync_start_time_;
@@ -72,8 +78,8 @@ class LatencyMonitor {
   PeriodicTask disk_task_;
 };
 
-// On an edge: times a read barrier on each voter, to find those that answer but are much slower
-// than another. Thread-safe.
+// On an edge: times a read barrier on each voter and adds its quorum latency, which includes its
+// disk, to find those that answer but are much slower than another. Thread-safe.
 class SlowVoterMonitor {
  public:
   // `peers` must outlive the monitor.

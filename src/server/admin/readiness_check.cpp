@@ -40,6 +40,9 @@ std::optional<std::string> ReadinessCheck::find_problem() const {
   if (disk.get_available_bytes() < kMinAvailableBytes) {
     return disk.describe_shortage() + ", so the node cannot serve new commits";
   }
+  if (replica.has_degraded_disk()) {
+    return "the disk syncs much more slowly than those of a majority of the voters";
+  }
   return std::nullopt;
 }
 

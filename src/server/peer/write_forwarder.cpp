@@ -77,8 +77,10 @@ Route WriteForwarder::wrap_route(Route route, net::Handler forward) {
   route.handler = [this, handler = std::move(route.handler), forward = std::move(forward)](
                       net::Request& request, net::Response& response) {
     const bool is_forwarded = request.headers.find(kForwardedHeader).has_value();
-    if (!peers_.is_edge() &&
-        (is_forwarded || disk_.has_free_space() || peers_.list_voters().empty())) {
+    const auto is_healthy = [&] {
+      return disk_.has_free_space() && !replica_.is_voter_degraded(peers_.get_self().name);
+    };
+    if (!peers_.is_edge() && (is_forwarded || is_healthy() || peers_.list_voters().empty())) {
       check_guess(request);
       handler(request, response);
     } else if (is_forwarded) {

@@ -27,9 +27,9 @@ class WriteForwarder {
   WriteForwarder(replication::Replica& replica, PeerClient& peers, const DiskSpace& disk)
       : replica_(replica), peers_(peers), disk_(disk) {}
 
-  // Returns `route` such that its handler runs on a voter with free disk space. Any other node
-  // streams the request, with the caller's credentials, to such a voter, and the response back.
-  // A request is forwarded at most once and never repeated.
+  // Returns `route` such that its handler runs on a voter with free disk space that is not
+  // degraded. Any other node streams the request, with the caller's credentials, to such a voter,
+  // and the response back. A request is forwarded at most once and never repeated.
   Route wrap_route(Route route);
   // The same, with `forward` to do the forwarding.
   Route wrap_route(Route route, net::Handler forward);

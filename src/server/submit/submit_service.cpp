@@ -55,11 +55,14 @@ proto::SubmitResult SubmitService::land_submit(Repository& repository,
   return result;
 }
 
-// All voters try the same order, that of the names.
+// All voters try the same order, that of the names, and nearly always skip the same voters.
 proto::SubmitResult SubmitService::send_to_queue(Repository& repository,
                                                  proto::SubmitRequest request, bool& is_repeated) {
   request.set_applied_sequence(repository.get_replica().get_state()->get_position().sequence);
   for (const Peer& voter : repository.get_replica().get_membership().list_active_voters()) {
+    if (repositories_.get_replica().is_voter_degraded(voter.name)) {
+      continue;
+    }
     if (voter.name == peers_.get_self().name) {
       break;
     }
