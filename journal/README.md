@@ -77,6 +77,8 @@ later one supersedes says so at its top.
 - [Writing 40,000 files](file-writes.md) (superseded in part)
 - [What a sync costs an agent](agent-cost.md)
 - [Waiting for the disk](file-flush.md)
+- [The build agent's workspace](agent-workspace.md)
+- [The platform layer](platform.md)
 - [Not waiting for the disk](no-flush.md)
 - [File times](file-times.md)
 - [The index of two million files](index-file.md)

@@ -144,3 +144,31 @@ The host kept the machine's processors waiting in the third and fourth pairs. Si
 |---|---|---|
 | 0.1.0 | 1.57, 1.32, 2.03, 1.57 | 0.57, 0.49, 0.59, 0.56 |
 | This build | 1.47, 1.73, 1.67, 1.37 | 0.47, 0.47, 0.46, 0.43 |
+
+## Choosing by write requests
+The rule of 64 KiB compared times on an idle disk. A shared disk is bound by requests, and any build, or the storm itself, exceeded the 80 MB that it allowed a sync of 1,300 files.
+
+48 agents with 1,300 changed files of 12 KB each started 30 ms apart, on 4 cores and ext4 without a journal on a loop device with direct I/O. The requests are that device's. Other work kept the load average above 400,
+so trust the counts over the seconds. The *backlog* is 1,000 MiB written once before the start, and the *writer* rewrites 1,000 MiB without pause.
+
+| Load | Method | Write requests, thousands | Slowest agent, s | CPU-seconds | Written GB |
+|---|---|---|---|---|---|
+| None on this disk | 64 KiB a file: all 48 use `fsync` | 134 | 9.1 | 11.1 | 0.6 |
+| | Always `syncfs` | 63 | 3.8 | 5.6 | 0.6 |
+| Backlog | 64 KiB a file | 132, 132, 132 | 8.0, 12.3, 12.3 | 9.8, 10.9, 10.4 | 0.6 |
+| | Always `syncfs` | 64 | 4.8 | 5.4 | 1.6 |
+| | Turns, with a timeout of 2.6 s; of 10 s | 123; 64 | 8.4; 4.1 | 9.0; 6.1 | 1.6 |
+| | **1 MiB a file** | 63, 63 | 5.2, 6.7 | 5.0, 4.9 | 1.6 |
+| Writer | 64 KiB a file | 132, 133, 132 | 12.6, 14.8, 17.4 | 11.0, 10.6, 11.2 | 0.6 |
+| | Always `syncfs` | 69 | 6.2 | 5.1 | 9.3 |
+| | Turns, with a timeout of 10 s | 129 | 14.4 | 11.7 | 20.6 |
+| | **1 MiB a file** | 74, 66 | 9.4, 7.4 | 5.6, 5.2 | 6.4, 6.2 |
+
+In the first row the dirty data was on another file system: `/proc/meminfo` counts the whole machine. An `fsync` adds 1.1 requests to each file, and the backlog added 1,030 requests, or one for each MiB.
+So `syncfs` is now used up to 1 MiB of foreign data for each changed file. That halves the requests and the CPU time.
+
+**A wrong guess** was that agents had to take turns, by a lock on the file system's root, so that a writer's data would not be written once for each agent. Each turn then wrote it twice, and most agents timed out and paid for `fsync` too.
+The calls that ran at once wrote it 9 times, and not 48. A `syncfs` in a child process that is abandoned at a deadline was not built, since the abandoned calls would go on using the disk.
+
+**The cost** falls on a sync that is alone: with the backlog it took 1.08 and 0.85 s, against 0.70 and 0.57 s. So the allowance stops at 2 GiB, or at the old 64 KiB a file if that is more.
+The writer of 2 GiB that once caused 58 s is above the allowance of 1,300 files. One that is within it, and much faster than the disk, may still do the like; that was not reproduced.

@@ -397,20 +397,22 @@ def test_each_step_is_durable_before_the_next(origin, extra_file_count):
         disk.apply_call(*call)
 
 
-@pytest.mark.parametrize("is_dirty_at_start", [False, True])
-def test_flush_method_depends_on_the_initial_dirty_bytes(origin, cluster, is_dirty_at_start):
+@pytest.mark.parametrize("initial_mebibytes,uses_syncfs", [(0, True), (140, True), (400, False)])
+def test_flush_method_depends_on_the_initial_dirty_bytes(
+    origin, cluster, initial_mebibytes, uses_syncfs
+):
     scenario = SyncScenario(origin, extra_file_count=150)
     meminfo, log = origin.directory / "meminfo", origin.directory / "calls"
 
-    def set_dirty(is_dirty=True):
-        meminfo.write_text(f"\nDirty: {10**7 * is_dirty} kB\n")
+    def set_dirty(mebibytes=10_000):
+        meminfo.write_text(f"\nDirty: {1024 * mebibytes} kB\n")
 
-    set_dirty(is_dirty_at_start)
+    set_dirty(initial_mebibytes)
     with DelayingProxy(cluster, "history-plan", set_dirty) as proxy:
         environment = inject_faults(WEIR_MEMINFO=meminfo, WEIR_FAULT_LOG=log, http_proxy=proxy.url)
         scenario.workspace.run_weir(*scenario.arguments, env=environment)
     is_in_memory = run_command(["stat", "-f", "-c", "%T", log]).stdout.strip() == "tmpfs"
-    assert ("\nsyncfs " in log.read_text()) == (is_in_memory or not is_dirty_at_start)
+    assert ("\nsyncfs " in log.read_text()) == (is_in_memory or uses_syncfs)
 
 
 @needs_mounts

@@ -11,13 +11,24 @@ constexpr size_t kMaxSyncBatchSize = 16;
 // The disk then works while files are written, and the final sync has less to do.
 constexpr Milliseconds kWritebackInterval{50};
 constexpr uint64_t kMinWritebackBytes = 32 * kMebibyte;
-// A sync of one file costs about as much as waiting for this many bytes.
+// Syncing a file by itself adds about one write request, and the disk takes this much of a large
+// file in one. That is written only once, however many checkouts wait for it.
+constexpr uint64_t kRequestBytes = kMebibyte;
+// A checkout that is alone gains no time from fewer requests, so this bounds what it waits for.
+constexpr uint64_t kMaxBacklogBytes = 2 * kGibibyte;
+// Even on an idle disk, a sync of one file takes as long as writing this many bytes.
 constexpr uint64_t kSyncCostBytes = 64 * kKibibyte;
 // The rounding to a page, and the inode.
 constexpr uint64_t kFileOverheadBytes = 4 * kKibibyte;
 
 bool is_written_file(const FileChange& change) {
   return change.writes_blob() && change.disk_state != DiskState::foreign;
+}
+
+// The most dirty data of other processes that a sync of the file system may have to write.
+uint64_t get_tolerated_bytes(size_t change_count) {
+  return std::max(std::min(change_count * kRequestBytes, kMaxBacklogBytes),
+                  change_count * kSyncCostBytes);
 }
 
 }  // namespace
@@ -27,7 +38,7 @@ FileFlusher::FileFlusher(const Directory& root, std::span<const FileChange> chan
     : root_(root),
       changes_(changes),
       is_deferred_(mode == FlushMode::defer),
-      had_foreign_dirty_data_(initial_dirty_bytes > changes.size() * kSyncCostBytes),
+      had_foreign_dirty_data_(initial_dirty_bytes > get_tolerated_bytes(changes.size())),
       syncs_separately_(!is_deferred_ && changes.size() <= kMaxSeparatelySyncedChanges) {
   if (!is_deferred_ && !syncs_separately_ && !root.is_in_memory()) {
     writeback_.emplace("writeback", kWritebackInterval,
@@ -69,7 +80,7 @@ void FileFlusher::write_back() {
 }
 
 bool FileFlusher::has_foreign_dirty_data() const {
-  return read_dirty_bytes() > written_bytes_ - synced_bytes_ + changes_.size() * kSyncCostBytes;
+  return read_dirty_bytes() > written_bytes_ - synced_bytes_ + get_tolerated_bytes(changes_.size());
 }
 
 void FileFlusher::sync_separately() const {

@@ -1,8 +1,8 @@
 // Makes the files of a checkout durable (journal/file-flush.md).
 //
-// syncfs(2) is the cheapest way for many files, but it waits for the dirty data of every process on
-// the file system. So it is used only if the machine has little dirty data but that of this
-// checkout, or had little when the command began. What appeared since is then either that of
+// One sync of the file system needs half the write requests of a sync of each file, but it waits
+// for the dirty data of every process. So it is used if the machine's other dirty data needs fewer
+// requests than that saves, now or when the command began. What appeared since is either that of
 // concurrent checkouts, which must be written anyway, or bounded by the command's own duration.
 // Otherwise, and for few files, each file and directory is synced at the end.
 
