@@ -2,12 +2,14 @@
 
 import contextlib
 import json
+import ssl
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from support import run_weir, wait_until
 from support.hosts import Host, get_node_share, make_files
+from support.http import send_request
 
 
 @pytest.fixture
@@ -174,3 +176,23 @@ def test_the_tracker_refuses_a_host_at_another_address(cluster, repository, admi
     assert send_claim(b"127.0.0.1:9", b"farm").status == 200
     assert send_claim(b"127.0.0.2:9", b"farm").status == 409
     assert send_claim(b"127.0.0.1:9", b"office").status == 409
+
+
+def test_a_distant_site_is_advised_to_use_its_hosts_without_a_storm(start_site_cluster):
+    cluster = start_site_cluster({"voter1": "main", "edge1": "office"})
+    cluster.run_admin("repo", "create", "game")
+    office = cluster.network.sites["office"]
+    cluster.run_admin("site", "add", "office", "--network", office.network, "--peers")
+    cluster.network.set_round_trip("office", 0.08)
+
+    def get_site_headers(node):
+        headers = {"Authorization": f"Bearer {cluster.environment['WEIR_TOKEN']}"}
+        context = ssl.create_default_context(cafile=cluster.environment["GIT_SSL_CAINFO"])
+        url = node.get_repository_url("game") + "/weir/v1/nodes"
+        with office.enter():
+            response = send_request("GET", url, headers=headers, tls_context=context)
+        return response.headers.get("Weir-Site"), response.headers.get("Weir-Use-Peers")
+
+    assert get_site_headers(cluster.nodes["voter1"]) == ("office", office.address)
+    edge = cluster.nodes["edge1"]
+    wait_until(lambda: get_site_headers(edge) == ("office", None), "the edge knows the site")

@@ -10,6 +10,8 @@
 namespace weir::server {
 namespace {
 
+// A client that is further away is taken to be behind a link that each byte should cross once.
+constexpr Milliseconds kMaxNearRoundTripTime{15};
 // Bounds what one wrong report adds to a counter.
 constexpr uint64_t kMaxReportedBytes = 1024 * kGibibyte;
 
@@ -63,10 +65,11 @@ std::shared_ptr<prometheus::Counter> SiteService::start_response(const net::Requ
   Activity& activity = get_activity(site->name());
   response.headers.set(wire::kSiteHeader, site->name());
   if (site->allows_peers()) {
-    if (request.path.ends_with(wire::kHistoryPlanEndpoint)) {
+    if (!request.is_resumed && request.path.ends_with(wire::kHistoryPlanEndpoint)) {
       activity.storms.record_sync_start(now);
     }
-    if (is_node_busy || activity.storms.is_in_storm(now)) {
+    if (is_node_busy || request.round_trip_time > kMaxNearRoundTripTime ||
+        activity.storms.is_in_storm(now)) {
       response.headers.set(wire::kUsePeersHeader, address->to_string());
     }
   }
