@@ -14,6 +14,7 @@ UNRECORDED_SECONDS = 6.0
 FAULT_RUN_FILE = "tests/fault/test_faults.py"
 WORKERS_PER_FAULT_RUN = 4
 MAX_QUICK_TEST_SECONDS = 20.0
+UNIT_TEST_FILE = "tests/unit/test_programs.py"
 
 # Seconds by pytest's test id, which is FILE::NAME.
 Durations = Mapping[str, float]
@@ -85,21 +86,22 @@ def select_quick_tests(
 ) -> set[str]:
     """Returns the tests with no record, and the shortest of each file within `budget_seconds`.
 
-    Each file gets the same share of the budget, unless it needs less. No fault run is selected.
+    The unit tests come first. Each other file gets the same share of the budget, unless it needs
+    less. No fault run is selected.
     """
     selected = set()
     candidates = []
     files = _group_by_file(test_ids)
     files.pop(FAULT_RUN_FILE, None)
-    for file_tests in files.values():
+    for file, file_tests in files.items():
         selected |= {test_id for test_id in file_tests if test_id not in durations}
         file_seconds = 0.0
         for seconds, test_id in sorted((durations[x], x) for x in file_tests if x in durations):
-            file_seconds += seconds
+            file_seconds += 0 if file == UNIT_TEST_FILE else seconds
             if seconds <= MAX_QUICK_TEST_SECONDS:
-                candidates.append((file_seconds, test_id))
-    for _, test_id in sorted(candidates):
-        budget_seconds -= durations[test_id]
+                candidates.append((file_seconds, seconds, test_id))
+    for _, seconds, test_id in sorted(candidates):
+        budget_seconds -= seconds
         if budget_seconds < 0:
             break
         selected.add(test_id)

@@ -1,6 +1,6 @@
 """The order and the selection of tests."""
 
-from runner.durations import FAULT_RUN_FILE, plan_batches, select_quick_tests
+from runner.durations import FAULT_RUN_FILE, UNIT_TEST_FILE, plan_batches, select_quick_tests
 from runner.durations import read_durations, write_durations
 
 
@@ -27,6 +27,12 @@ def test_quick_selection_shares_the_budget_among_files_and_has_each_unrecorded_t
     test_ids = [*durations, "c::new"]
     assert select_quick_tests(test_ids, durations, 9) == {"a::1", "a::2", "b::1", "c::new"}
     assert select_quick_tests(test_ids, durations, 1000) == set(test_ids) - {"c::1"}
+
+
+def test_quick_selection_starts_with_the_unit_tests_and_has_no_fault_run():
+    unit_ids = {f"{UNIT_TEST_FILE}::{index}" for index in range(3)}
+    durations = {"a::1": 1.0, **dict.fromkeys(unit_ids, 2.0)}
+    assert select_quick_tests([*durations, f"{FAULT_RUN_FILE}::1"], durations, 6) == unit_ids
 
 
 def test_record_keeps_ids_with_separators(tmp_path):
