@@ -358,15 +358,8 @@ Bytes Replica::submit_encoded(ByteView encoded_command, Milliseconds timeout) {
 
 FormatLevel Replica::read_supported_format_level(const Member& member,
                                                  const std::stop_token& stop_token) {
-  try {
-    return implementation_->peers.call(member, ReadFormatLevelCall{},
-                                       get_deadline_after(kFormatLevelCallTimeout), stop_token);
-  } catch (const Error& error) {
-    if (error.get_code() != ErrorCode::not_found) {
-      throw;
-    }
-    return kFirstFormatLevel;
-  }
+  return implementation_->peers.call(member, ReadFormatLevelCall{},
+                                     get_deadline_after(kFormatLevelCallTimeout), stop_token);
 }
 
 Membership Replica::get_membership() const {

@@ -13,8 +13,6 @@ constexpr Milliseconds kQualificationInterval{200};
 // Long enough for slow disks, and less than the stall timeout of a call between nodes.
 constexpr std::chrono::seconds kQualificationTimeout{7};
 constexpr Milliseconds kConfirmationTimeout = 3 * kEntryPollTimeout;
-// From this level on every voter has the routes, so a status 404 comes from another program.
-constexpr FormatLevel kConfirmationFormatLevel = 4;
 
 }  // namespace
 
@@ -49,21 +47,6 @@ std::vector<Member> MajorityLog::list_confirming_voters(const State& staged_stat
   const Membership staged = get_membership(staged_state);
   const Membership known = peers_.get_membership();
   return (staged.version > known.version ? staged : known).list_confirming_voters();
-}
-
-template <typename Call>
-std::optional<typename Call::Response> MajorityLog::call_voter(const Member& voter,
-                                                               const Call& call, Deadline deadline,
-                                                               const std::stop_token& stop_token) {
-  try {
-    return peers_.call(voter, call, deadline, stop_token);
-  } catch (const Error& error) {
-    if (error.get_code() != ErrorCode::not_found ||
-        get_format_level(*applied_state_.get_staged()) >= kConfirmationFormatLevel) {
-      throw;
-    }
-    return std::nullopt;
-  }
 }
 
 LogPosition MajorityLog::read_head(Deadline deadline, const std::stop_token& stop_token) {
@@ -154,8 +137,7 @@ LogPosition MajorityLog::poll_proposed_heads(VoterPoll& poll, Deadline deadline,
       std::erase_if(voters, [&](const Member& voter) { return voter.name == voter_name_; });
   const auto round = poll.start_round(
       voters, [this, published, deadline](const Member& voter, const std::stop_token& token) {
-        const LogPosition head =
-            call_voter(voter, ReadMemberHeadCall{}, deadline, token).value_or(published);
+        const LogPosition head = peers_.call(voter, ReadMemberHeadCall{}, deadline, token);
         check_not_diverged(published, head);
         return head;
       });
@@ -204,7 +186,7 @@ void MajorityLog::publish_staged_entries(const std::stop_token& stop_token) {
         if (voter.name == voter_name_) {
           confirm_entries(call.entries, token);
         } else {
-          call_voter(voter, call, deadline, token);
+          peers_.call(voter, call, deadline, token);
         }
         return LogPosition{};
       });

@@ -19,8 +19,6 @@
 //
 // A voter confirms entries only after it has written a continuity marker that covers them. So a
 // rollback of its files to before a published entry invalidates the marker (rejoin_controller.h).
-//
-// A voter of a release before 0.4.0 lacks both calls, and counts as agreeing below format level 4.
 
 #pragma once
 
@@ -76,11 +74,6 @@ class MajorityLog final : public Log {
                                   const std::stop_token& stop_token);
   // Makes one attempt to qualify for staged heads, unless this voter is qualified.
   void renew_qualification(const std::stop_token& stop_token);
-  // Returns nullopt if `voter` lacks the route, and the format level allows that.
-  template <typename Call>
-  std::optional<typename Call::Response> call_voter(const Member& voter, const Call& call,
-                                                    Deadline deadline,
-                                                    const std::stop_token& stop_token);
   // Waits for staged entries, and makes one attempt to publish them.
   void publish_staged_entries(const std::stop_token& stop_token);
   // Dismisses the position file's later history if enough of `voters` confirm that of the state

@@ -39,7 +39,7 @@ struct ReadEntriesCall {
   static auto get_fields(auto& self) { return std::tie(self.position); }
 };
 
-// The head in the voter's own etcd member (peer/majority_log.h). Release 0.3.0 lacks the route.
+// The head in the voter's own etcd member (peer/majority_log.h).
 struct ReadMemberHeadCall : Empty {
   static constexpr std::string_view kPath = "/peer/v1/replication/member-head";
   using Response = LogPosition;
@@ -56,7 +56,7 @@ struct ReadStagedHeadCall {
   static auto get_fields(auto& self) { return std::tie(self.voter_name, self.epoch); }
 };
 
-// PositionFile::get_recorded_position(). Release 0.4.0 lacks the route.
+// PositionFile::get_recorded_position().
 struct ReadRecordedPositionCall {
   static constexpr std::string_view kPath = "/peer/v1/replication/recorded-position";
   using Response = LogPosition;
@@ -68,7 +68,7 @@ struct ReadRecordedPositionCall {
 
 // Whether the voter is in history `history_id`, whose count_recoveries() is `recovery_number`, and
 // has no evidence of a later one, or of an entry that the log with `head` lacks. Works while its
-// etcd member is stopped. Release 0.4.0 lacks the route.
+// etcd member is stopped.
 struct ConfirmHistoryCall {
   static constexpr std::string_view kPath = "/peer/v1/replication/confirm-history";
   using Response = bool;
@@ -83,7 +83,7 @@ struct ConfirmHistoryCall {
 };
 
 // Succeeds once the voter has the same entries (peer/majority_log.h), and fails with conflict if it
-// has others. Release 0.3.0 lacks the route.
+// has others.
 struct ConfirmEntriesCall {
   static constexpr std::string_view kPath = "/peer/v1/replication/confirm";
   using Response = Empty;
@@ -115,13 +115,13 @@ struct ReadVoterStatusCall : Empty {
   using Response = VoterStatus;
 };
 
-// EtcdSupervisor::get_trusted_cluster_id(). Release 0.2.0 lacks the route.
+// EtcdSupervisor::get_trusted_cluster_id().
 struct ReadClusterIdCall : Empty {
   static constexpr std::string_view kPath = "/peer/v1/replication/cluster-id";
   using Response = uint64_t;
 };
 
-// EtcdSupervisor::get_log_cluster_id(). Release 0.4.0 lacks the route.
+// EtcdSupervisor::get_log_cluster_id().
 struct ReadLogClusterIdCall {
   static constexpr std::string_view kPath = "/peer/v1/replication/log-cluster-id";
   using Response = uint64_t;
@@ -149,7 +149,7 @@ struct ReadLatencyCall : Empty {
   using Response = uint64_t;
 };
 
-// How many voters answer the voter now, with itself. Release 0.3.0 lacks the route.
+// How many voters answer the voter now, with itself.
 struct ReadReachableCountCall : Empty {
   static constexpr std::string_view kPath = "/peer/v1/replication/reachable-count";
   using Response = uint64_t;
@@ -168,7 +168,6 @@ struct AnnounceMembershipCall {
 };
 
 // From the leader of a recovered cluster to each voter that it has replaced and that is no member.
-// Release 0.3.0 lacks the route.
 struct AnnounceReplacementCall {
   static constexpr std::string_view kPath = "/peer/v1/replication/replacement";
   using Response = Empty;

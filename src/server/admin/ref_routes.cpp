@@ -162,7 +162,8 @@ void execute_restoration(const RefRouteParts& parts, Repository& repository, Pus
                        {"changed_locked_files", locks}});
 }
 
-// Each copy of this request undoes the change that is the newest by then.
+// Each copy of this request undoes the change that is the newest by then. A client of release 0.5.0
+// sends it after plan_restoration() has answered not_found, and shows its error.
 void restore_ref(const RefRouteParts& parts, net::Request& request, net::Response& response) {
   const RepositoryPointer repository = parts.repositories.get_repository(request);
   const RefSnapshot refs = repository->read_refs();

@@ -190,14 +190,7 @@ TEST_F(MajorityLogTest, PublishesOnlyOnceAMajorityHasWrittenItsMarkers) {
   EXPECT_EQ(voters[2].read_position().sequence, 1);
 }
 
-TEST_F(MajorityLogTest, WorksBesideVotersOfAnEarlierRelease) {
-  voters[1].lacks_routes = true;
-  voters[2].lacks_routes = true;
-  start_voters({1, 2}, {1, 2});
-  EXPECT_EQ(voters[0].read_position().sequence, 2);
-}
-
-TEST_F(MajorityLogTest, CountsNoAbsentRouteAsAgreementAtFormatLevel4) {
+TEST_F(MajorityLogTest, CountsNoAbsentRouteAsAgreement) {
   start_voters({}, {});
   const Bytes entry = encode_entry(1, split_request({}, encode_command(RaiseFormatLevel{4})));
   for (Voter& voter : voters) {
