@@ -71,11 +71,11 @@ void run_http_connection(ByteView input) {
   net::Connection connection(FileDescriptor(descriptors[1]), nullptr, counters, timeouts);
   client.write(input);
   ::shutdown(client.get_descriptor(), SHUT_WR);
-  const net::Handler handler = [](net::Request& request, net::Response& response) {
+  const auto run_handler = [](const net::Handler&, net::Request& request, net::Response& response) {
     parse_credentials(request.headers);
     response.send(net::kTextContentType, std::to_string(request.read_body(kMebibyte).size()));
   };
-  while (connection.process_input(handler, /*is_reuse_allowed=*/true)) {
+  while (connection.process_input({run_handler})) {
   }
 }
 
