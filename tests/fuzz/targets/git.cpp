@@ -46,7 +46,10 @@ void run_tree_diff(ByteView input) {
 
 void run_delta(ByteView input) {
   if (parse_delta_sizes(input).result_size <= kMaxResultBytes) {
-    apply_delta(kDeltaBase, input);
+    const Bytes result = apply_delta(kDeltaBase, input);
+    const Bytes target = "prefix" + result;
+    const Bytes second = encode_delta(result, target, SIZE_MAX).value();
+    check_property(apply_delta(kDeltaBase, compose_deltas(input, second)) == target);
   }
 }
 
