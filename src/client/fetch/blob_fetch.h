@@ -52,6 +52,8 @@ class BlobConsumer {
                                             Bytes& /*buffer*/) {
     return std::nullopt;
   }
+  // Announces that this thread is about to call read_base() for `indexes`.
+  virtual void prefetch_bases(std::span<const size_t> /*indexes*/) {}
   // Ends the use of this thread's last result of read_base() for a downloaded delta, if any.
   virtual void release_base() {}
   // Called instead of consume() for a blob that `delta` built from the result of read_base().

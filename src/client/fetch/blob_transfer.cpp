@@ -142,6 +142,7 @@ void BlobTransfer::unstage_blobs_without_base() {
 
 void BlobTransfer::finish_staging() {
   is_staging_ = false;
+  large_blobs_.release_buffers();
   deliver_staged_blobs();
 }
 
@@ -192,7 +193,13 @@ void BlobTransfer::deliver_chains(std::span<const size_t> indexes, size_t blobs_
                                   size_t thread_count) {
   const auto deliver_task = [&](size_t task, RecordReceiver::Buffers& buffers) {
     const std::span rest = indexes.subspan(task * blobs_per_task);
-    for (const size_t index : rest.first(std::min(rest.size(), blobs_per_task))) {
+    const std::span task_indexes = rest.first(std::min(rest.size(), blobs_per_task));
+    std::vector<size_t> delta_indexes;
+    std::ranges::copy_if(task_indexes, std::back_inserter(delta_indexes), [&](size_t index) {
+      return staged_chains_[index].back()->base_id.has_value();
+    });
+    consumer_.prefetch_bases(delta_indexes);
+    for (const size_t index : task_indexes) {
       const EntrySpool::Chain& chain = staged_chains_[index];
       const auto read_entry = [&](size_t depth) {
         return spool_->read_entry(*chain[depth], buffers.message);

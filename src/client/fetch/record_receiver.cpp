@@ -116,6 +116,8 @@ void RecordReceiver::flush_run(Buffers& buffers) {
 // A delta on another base than the requested one gives a wrong hash, and is rejected.
 void RecordReceiver::receive_group(const wire::Record& group, Buffers& buffers,
                                    EntryFilter try_defer) {
+  std::vector<size_t> indexes;
+  std::vector<ReceivedEntry> entries;  // Of each of those.
   for (const auto& [id, delta, base_id] : wire::decode_delta_group(group, buffers.group)) {
     const std::optional<size_t> index = requested_.find_pending(id);
     const ReceivedEntry entry{
@@ -124,8 +126,13 @@ void RecordReceiver::receive_group(const wire::Record& group, Buffers& buffers,
         .bytes = delta,
         .is_bare_delta = true};
     if (entry.base_id && !try_defer(entry, index) && index) {
-      receive_entry(*index, entry, buffers);
+      indexes.push_back(*index);
+      entries.push_back(entry);
     }
+  }
+  consumer_.prefetch_bases(indexes);
+  for (size_t position = 0; position < indexes.size(); ++position) {
+    receive_entry(indexes[position], entries[position], buffers);
   }
 }
 

@@ -33,6 +33,8 @@ class LargeBlobDownloader {
   // several nodes at once. Nothing is visible until the whole blob matches its id. Throws expired
   // or not_found if the cluster lacks the blob.
   void download(const LargeBlobRequest& request);
+  // Frees the buffers that are kept for later downloads.
+  void release_buffers() { buffers_.clear(); }
 
  private:
   bool try_use_host_store(const LargeBlobRequest& request);

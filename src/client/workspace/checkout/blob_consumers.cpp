@@ -5,12 +5,14 @@
 #include "client/large_files/unnamed_file.h"
 #include "client/store/paths.h"
 #include "client/workspace/files/file_comparison.h"
+#include "platform/page_cache.h"
 
 namespace weir::client {
 namespace {
 
 // Each holds a descriptor. Further large blobs are written from their packs.
 constexpr size_t kMaxUnnamedFileCount = 256;
+constexpr size_t kMinPrefetchedBaseCount = 8;
 
 // A new file inherits its group and access control list from the directory in which it is opened,
 // and so do the directories that will be created between that one and `path`.
@@ -48,6 +50,31 @@ std::optional<ByteView> ChangeConsumer::read_base(size_t index, const git::Objec
     return std::nullopt;
   }
   return read_file_range(*file, 0, size, buffer);
+}
+
+// Reads that are in flight together take a third of the time, and half of the CPU time,
+// of serial ones (journal/single-pass.md). Two files stand for the others, since cached ones need
+// no second open.
+void ChangeConsumer::prefetch_bases(std::span<const size_t> indexes) {
+  const auto open_base = [this](size_t index) {
+    const std::optional<IndexRecord>& record = get_change(index).old_record;
+    return record && record->get_stat().size <= kMaxRewrittenBytes
+               ? root_.try_open_for_reading(record->get_path().data())
+               : std::nullopt;
+  };
+  const auto is_uncached = [&](size_t index) {
+    const std::optional<File> file = open_base(index);
+    return file && is_file_uncached(*file);
+  };
+  if (indexes.size() < kMinPrefetchedBaseCount ||
+      !(is_uncached(indexes.front()) || is_uncached(indexes.back()))) {
+    return;
+  }
+  for (const size_t index : indexes) {
+    if (const std::optional<File> file = open_base(index)) {
+      start_reading_file(*file);
+    }
+  }
 }
 
 std::optional<File> ChangeConsumer::open_base_file(size_t index) {

@@ -23,6 +23,7 @@ class ChangeConsumer : public BlobConsumer {
 
   std::optional<ByteView> read_base(size_t index, const git::ObjectId& base_id,
                                     Bytes& buffer) override;
+  void prefetch_bases(std::span<const size_t> indexes) override;
   std::optional<File> open_base_file(size_t index) override;
   bool trusts_base_file(size_t index) override;
   std::unique_ptr<BlobStream> open_stream(size_t index, uint64_t size) override;
