@@ -26,6 +26,7 @@ Bytes BundleRequest::encode() const {
   message.set_target_commit(Bytes(get_optional_bytes(target_commit)));
   message.set_max_blob_count(max_blob_count);
   message.set_min_digest_count(min_digest_count);
+  message.set_max_inlined_bytes(max_inlined_bytes);
   return message.SerializeAsString();
 }
 
@@ -37,7 +38,8 @@ BundleRequest BundleRequest::decode(ByteView message) {
           .base_commit = parse_optional_id(fields.base_commit(), algorithm),
           .target_commit = parse_optional_id(fields.target_commit(), algorithm),
           .max_blob_count = fields.max_blob_count(),
-          .min_digest_count = fields.min_digest_count()};
+          .min_digest_count = fields.min_digest_count(),
+          .max_inlined_bytes = fields.max_inlined_bytes()};
 }
 
 uint64_t BundlePlan::count_blobs() const {
@@ -56,6 +58,7 @@ Bytes BundlePlan::encode() const {
     fields.set_blob_count(piece.blob_count);
     fields.set_content_bytes(piece.content_bytes);
     fields.set_digest(piece.digest);
+    fields.set_inlined(piece.inlined);
   }
   for (const LargeBlob& blob : excluded_blobs) {
     proto::BundlePlan::ExcludedBlob& fields = *message.add_excluded_blobs();
@@ -73,7 +76,8 @@ BundlePlan BundlePlan::decode(ByteView message) {
       plan.pieces.push_back({.key = piece.key(),
                              .blob_count = piece.blob_count(),
                              .content_bytes = piece.content_bytes(),
-                             .digest = piece.digest()});
+                             .digest = piece.digest(),
+                             .inlined = piece.inlined()});
     }
     for (const proto::BundlePlan::ExcludedBlob& blob : fields.excluded_blobs()) {
       plan.excluded_blobs.push_back({git::ObjectId::from_bytes(blob.id()), blob.size()});

@@ -26,6 +26,8 @@ struct BundleRequest {
   uint64_t max_blob_count = 0;
   // The node answers once the first pieces of this count have been built, and so have digests.
   uint64_t min_digest_count = 0;
+  // The plan may hold its smallest pieces, up to this size in all, which saves their requests.
+  uint64_t max_inlined_bytes = 0;
 
   Bytes encode() const;
   static BundleRequest decode(ByteView message);
@@ -39,6 +41,7 @@ struct BundlePiece {
   // The SHA-256 of the piece, which authenticates a copy from any source. It is empty if the node
   // does not have the piece yet.
   Bytes digest;
+  Bytes inlined;  // The piece itself, or empty.
 
   bool operator==(const BundlePiece&) const = default;
 };

@@ -1,14 +1,19 @@
 """Bundles on real nodes: their content against Git's, their sharing, and their loss."""
 
 import dataclasses
+import functools
+import json
 import random
 import shutil
 
 import pytest
 from support import run_weir, wait_until
 from support.bundles import BundleClient, apply_delta, make_single_blob_key, parse_piece
-from support.damage import flip_bit
+from support.damage import damage_entry, flip_bit
+from support.metering_proxy import ScriptedProxy
+from support.packs import ZERO_ID, GitObject, encode_pack, make_commit, make_tree, send_push
 from support.random_history import generate_history
+from support.releases import needs_release, run_release_weir, use_release
 
 FILE_COUNT = 1200
 LOADED_BYTES = "weir_bundle_loaded_bytes_total"
@@ -90,6 +95,13 @@ def test_a_plan_waits_only_for_the_digests_that_it_asks_for(start_cluster, sourc
     first, *others = client.request_plan("old", "merge", min_digest_count=1).digests_by_key.values()
     assert first and others and not any(others)
     assert all(client.check_move("old", "merge", min_digest_count=99).digests_by_key.values())
+
+
+def test_the_smallest_pieces_come_with_the_plan(cluster, source):
+    client = publish(source, cluster)[0]
+    for _ in ("built", "stored"):
+        plan = client.check_move("old~4", "merge", max_inlined_bytes=200_000)
+        assert list(plan.inlined_by_key) == list(plan.digests_by_key)[:3]
 
 
 def test_a_move_whose_shared_bundles_are_too_large_gets_one_of_its_own(cluster, source):
@@ -199,3 +211,75 @@ def test_the_pieces_of_expired_and_deleted_content_are_removed(start_cluster, so
         client.check_move("old~1", "old")
     cluster.nodes[0].call_admin("DELETE", f"repositories/{name}")
     wait_until(lambda: count_pieces() == {0}, "no piece remains")
+
+
+def sync_to_merge(source, workspace, run=run_weir):
+    """Returns the statistics of the transfer."""
+    result = run("sync", source.resolve_revision("merge"), "--json", cwd=workspace.path)
+    assert workspace.resolve_revision() == source.resolve_revision("merge")
+    for path, content in (make_files(10) | make_art(10)).items():
+        assert (workspace.path / path).read_bytes() == content
+    workspace.run("fsck")
+    return json.loads(result.stdout)["transfer"]
+
+
+def clone_at(git, source, client, path, revision, *options, run=run_weir):
+    url = client.node.get_repository_url(client.name)
+    run("clone", url, path, "--revision", source.resolve_revision(revision), *options)
+    return git.open(path)
+
+
+@pytest.mark.parametrize("keeps_blobs", ["true", "false"])
+def test_a_sync_applies_chains_and_asks_for_nothing_by_id(
+    git, cluster, source, tmp_path, keeps_blobs
+):
+    client = publish(source, cluster)[0]
+    workspace = clone_at(git, source, client, tmp_path / "workspace", "old~8")
+    workspace.run("config", "weir.keepBlobs", keeps_blobs)
+    endpoints = []
+
+    def record_endpoint(request, forward):
+        endpoints.append(request.path.split("/v1/")[-1].split("/")[0])
+        return forward()
+
+    with ScriptedProxy(cluster, record_endpoint) as proxy:
+        run = functools.partial(run_weir, env={"http_proxy": proxy.url})
+        assert sync_to_merge(source, workspace, run)["received_bytes"] < 150 * FILE_COUNT
+    assert "bundle-piece" in endpoints and "objects" not in endpoints
+
+
+def test_a_lost_intermediate_version_fails_no_sync(git, start_cluster, tmp_path):
+    cluster = start_cluster(voters=1)
+    node, url = cluster.nodes[0], cluster.get_url(cluster.create_repository())
+    parent_id = None
+    for version in range(4):
+        blobs = {f"f{i}": GitObject("blob", b"version %d of %d" % (version, i)) for i in range(200)}
+        if version == 1:
+            run_weir("clone", url, tmp_path / "workspace")
+        root = make_tree(blobs)
+        commit = make_commit(root, parent_id)
+        old_segments = set(node.list_segment_files())
+        pack = encode_pack([commit, root, *blobs.values()])
+        send_push(url, [(parent_id or ZERO_ID, commit.id, "refs/heads/main")], pack)
+        parent_id = commit.id
+        if version == 2:
+            [segment] = set(node.list_segment_files()) - old_segments
+            damage_entry(segment, blobs["f7"])
+    run_weir("sync", cwd=tmp_path / "workspace")
+    assert (tmp_path / "workspace/f7").read_text() == "version 3 of 7"
+    assert node.get_metric("weir_http_errors_total", code="not_found") > 0
+
+
+@needs_release
+def test_a_client_of_the_previous_release_syncs_from_these_nodes(git, cluster, source, tmp_path):
+    client = publish(source, cluster)[0]
+    workspace = clone_at(git, source, client, tmp_path / "workspace", "old~3", run=run_release_weir)
+    assert sync_to_merge(source, workspace, run_release_weir)["received_bytes"] < 150 * FILE_COUNT
+
+
+@needs_release
+def test_a_sync_from_nodes_of_the_previous_release_asks_by_id(git, start_cluster, source, tmp_path):
+    with use_release():
+        cluster = start_cluster(voters=1)
+    workspace = clone_at(git, source, publish(source, cluster)[0], tmp_path / "workspace", "old~3")
+    assert sync_to_merge(source, workspace)["received_bytes"] < 150 * FILE_COUNT

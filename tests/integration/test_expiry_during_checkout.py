@@ -71,7 +71,7 @@ def workspace(git, tmp_path):
 
 
 def test_clone_in_place_continues_with_the_new_tip(expiring_cluster, branch, workspace):
-    with DelayingProxy(expiring_cluster, "checkout-plan", branch.rewrite) as proxy:
+    with DelayingProxy(expiring_cluster, "bundle-plan", branch.rewrite) as proxy:
         env = {"http_proxy": proxy.url}
         workspace.run_weir("clone", "--branch=topic", branch.url, ".", env=env)
     branch.check_workspace(workspace)
@@ -93,7 +93,7 @@ def test_sync_without_a_second_copy_changes_no_file(expiring_cluster, branch, wo
     workspace.run("config", "weir.keepBlobs", "false")
     (workspace.path / "README").write_text("mine")
     old_files = read_working_tree(workspace.path)
-    with DelayingProxy(expiring_cluster, "checkout-plan", branch.rewrite) as proxy:
+    with DelayingProxy(expiring_cluster, "bundle-plan", branch.rewrite) as proxy:
         commit = branch.local.resolve_revision()
         result = workspace.run_weir("sync", commit, env={"http_proxy": proxy.url}, check=False)
     assert "retention period has expired" in result.stderr and "undone" not in result.stderr

@@ -26,7 +26,7 @@ def push_version(url, version, parent_id=None):
 @pytest.mark.parametrize(
     "endpoint, options",
     [
-        ("checkout", []),
+        ("bundle", []),
         ("tree", ["--filter", "tree:0"]),
     ],
 )

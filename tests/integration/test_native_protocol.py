@@ -9,7 +9,7 @@ from support import run_weir, wait_until
 FILE_COUNT = 1500
 BUILT_RECORDS = "weir_native_records_built_total"
 EXAMINED_MOVES = "weir_native_tip_moves_total"
-FILLED_BYTES = "weir_native_records_filled_bytes_total"
+LOADED_BYTES = "weir_bundle_loaded_bytes_total"
 
 
 def make_text(index, version):
@@ -90,7 +90,7 @@ def test_other_bases_and_profiles_reuse_the_records(git, start_cluster, source, 
     assert sum_metric(cluster, BUILT_RECORDS) == built_count + FILE_COUNT
     sync_to_merge(source, other_base)
     sync_to_merge(source, sparse, ("area1",))
-    assert sum_metric(cluster, BUILT_RECORDS) == built_count + FILE_COUNT + 5
+    assert sum_metric(cluster, BUILT_RECORDS) == built_count + FILE_COUNT
 
 
 def test_edges_get_deltas_from_upstream(git, start_cluster, source, tmp_path):
@@ -103,7 +103,7 @@ def test_edges_get_deltas_from_upstream(git, start_cluster, source, tmp_path):
     sync_to_merge(source, workspace)
     # An edge builds a record itself only after its sources have timed out.
     assert sum(edge.get_metric(BUILT_RECORDS) for edge in cluster.edges) - built_count < 100
-    assert sum_metric(cluster, FILLED_BYTES) > 0
+    assert sum(edge.get_metric(LOADED_BYTES, source="voter") for edge in cluster.edges) > 0
 
 
 def test_an_edge_fetches_a_large_move_before_its_clients_ask(git, start_cluster, source, tmp_path):
@@ -113,12 +113,12 @@ def test_an_edge_fetches_a_large_move_before_its_clients_ask(git, start_cluster,
     # An edge prepares a move only from a tip that it has seen.
     wait_until(lambda: edge.get_metric(EXAMINED_MOVES) == 1, "the edge has seen the old tip")
     workspace = clone_at(git, source, edge.get_repository_url(name), tmp_path / "workspace", "old")
-    old_bytes = edge.get_metric(FILLED_BYTES)
+    old_bytes = edge.get_metric(LOADED_BYTES)
     source.run("push", "-q", cluster.get_url(name), "merge:refs/heads/main")
     wait_until(lambda: edge.get_metric(EXAMINED_MOVES) == 2, "the edge has prepared the move")
-    filled_bytes = edge.get_metric(FILLED_BYTES)
+    loaded_bytes = edge.get_metric(LOADED_BYTES)
     sync_to_merge(source, workspace)
-    assert old_bytes < filled_bytes == edge.get_metric(FILLED_BYTES)
+    assert old_bytes < loaded_bytes == edge.get_metric(LOADED_BYTES)
     assert "prepare" not in cluster.read_logs()
 
 
@@ -127,8 +127,8 @@ def test_the_merge_of_a_large_branch_is_prepared_on_every_voter(
 ):
     cluster = start_cluster()
     url = cluster.get_url(cluster.create_repository())
-    source.run("push", "-q", url, "old:refs/heads/main")
-    workspace = clone_at(git, source, url, tmp_path / "workspace", "old")
+    source.run("push", "-q", url, "near:refs/heads/main")
+    workspace = clone_at(git, source, url, tmp_path / "workspace", "near")
     expected_count = sum_metric(cluster, BUILT_RECORDS) + 3 * FILE_COUNT
     source.run("push", "-q", url, "merge:refs/heads/topic")
     wait_until(lambda: sum_metric(cluster, BUILT_RECORDS) >= expected_count, "records are built")

@@ -34,7 +34,7 @@ REPOSITORY_ROUTES = {
         POST:tree-plan POST:query-locks POST:sizes POST:reachability
         POST:claim POST:shared-plan GET:piece/history-slice/{key} GET:piece/tree-deltas/{key}
         GET:piece/checkout-slice/{key} POST:piece/objects POST:piece/chunks
-        POST:bundle-plan GET:bundle-piece/{key}
+        POST:bundle-plan GET:bundle-piece/{key} GET:piece/bundle-piece/{key}
     """,
     "write": """
         GET:info/refs?git-receive-pack POST:git-receive-pack POST:info/lfs/locks

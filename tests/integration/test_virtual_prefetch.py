@@ -100,7 +100,7 @@ def test_mounts_wait_for_a_clone_that_downloads_their_files(metered, size):
         reads.extend(pool.submit(read_working_tree, mount.path) for mount in mounts)
         wait(reads, timeout=1)
 
-    endpoint = "/chunks" if count == 1 else "/checkout-slice"
+    endpoint = "/chunks" if count == 1 else "/bundle-piece"
     proxy = DelayingProxy(metered.cluster, endpoint, start_reads)
     with ThreadPoolExecutor() as pool, proxy:
         real = metered.clone(name="real", env=metered.env | {"http_proxy": proxy.url})
@@ -117,7 +117,7 @@ def test_a_few_reads_do_not_wait_for_a_clone(metered):
     def read_file():
         texts.append(run_command(["timeout", "15", "cat", mount.path / "dir7/file"]).stdout)
 
-    with DelayingProxy(metered.cluster, "/checkout-slice", read_file) as proxy:
+    with DelayingProxy(metered.cluster, "/bundle-plan", read_file) as proxy:
         metered.clone(name="real", env=metered.env | {"http_proxy": proxy.url})
     assert texts == ["7"]
 

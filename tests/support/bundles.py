@@ -84,6 +84,7 @@ def make_single_blob_key(blob_id: str, base_id: Optional[str] = None) -> bytes:
 class Plan:
     digests_by_key: dict[bytes, bytes]  # In the order of the pieces.
     excluded_ids: set[str]
+    inlined_by_key: dict[bytes, bytes]
 
 
 @dataclass(frozen=True)
@@ -101,6 +102,7 @@ class BundleClient:
         cone: Optional[Sequence[str]] = None,
         max_blob_count: int = 1 << 30,
         min_digest_count: int = 0,
+        max_inlined_bytes: int = 0,
     ) -> Response:
         def resolve(revision: str) -> bytes:
             return bytes.fromhex(self.source.resolve_revision(revision))
@@ -117,6 +119,7 @@ class BundleClient:
         body += b"\x12" + encode_string(resolve(base) if base else b"")
         body += b"\x1a" + encode_string(target_id)
         body += b"\x20" + encode_varint(max_blob_count) + b"\x28" + encode_varint(min_digest_count)
+        body += b"\x30" + encode_varint(max_inlined_bytes)
         return self.node.send_request("POST", f"/{self.name}.git/weir/v1/bundle-plan", body=body)
 
     def request_plan(self, *arguments: Any, **options: Any) -> Plan:
@@ -127,6 +130,7 @@ class BundleClient:
         return Plan(
             {piece[1][0]: piece.get(4, [b""])[0] for piece in pieces},
             {parse_protobuf(blob)[1][0].hex() for blob in fields.get(2, [])},
+            {piece[1][0]: piece[5][0] for piece in pieces if 5 in piece},
         )
 
     def send_piece_request(self, key: bytes) -> Response:
@@ -138,6 +142,7 @@ class BundleClient:
             response = self.send_piece_request(key)
             assert response.status == 200, response.text
             assert digest in (b"", hashlib.sha256(response.body).digest())
+            assert plan.inlined_by_key.get(key, response.body) == response.body
             pieces.append(response.body)
         return pieces
 

@@ -16,7 +16,7 @@ std::vector<std::unique_ptr<BlobSource>> create_sources(const BlobTransfer& tran
     sources.push_back(create_host_store_source());
   }
   if (!transfer.get_request().uses_only_host_store) {
-    sources.push_back(create_slice_source());
+    sources.push_back(create_bundle_source());
     sources.push_back(create_id_source());
   }
   return sources;

@@ -20,11 +20,14 @@ using RequestedBlob = wire::RequestedObject;
 struct BlobRequest {
   // The blobs that the client lacks. An id may repeat; it is delivered once, under its first index.
   std::vector<RequestedBlob> blobs;
-  // The checkout that `blobs` were computed from, if any. It lets the server answer with slices
-  // that many clients share. It never changes the result.
+  // The checkout that `blobs` were computed from, if any. It lets the server answer with bundles.
+  // It never changes the result.
   std::optional<wire::CheckoutRequest> checkout;
-  // Whether the slices of `checkout` would hold many moved files. A slice has bases only at the
-  // same path, so the blobs are then requested by id, unless other hosts supply the slices.
+  // The commits of its trees, if they are known. Other clients then get the same bundles.
+  std::optional<git::ObjectId> base_commit;
+  std::optional<git::ObjectId> target_commit;
+  // Whether the bundles of `checkout` would hold many moved files. A bundle has bases only at the
+  // same path, so the blobs are then requested by id, unless other hosts supply the bundles.
   bool has_many_moves = false;
   // Whether other hosts request exactly these blobs in this order, as for all small files of one
   // directory. They are then taken from those hosts, at the cost of a request to the tracker.

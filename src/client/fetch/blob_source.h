@@ -25,8 +25,8 @@ void fetch_from_sources(BlobTransfer& transfer);
 // The packs and stored responses of the host store, which must not be null. Commands that ask for
 // overlapping blobs at once take turns, so only the first downloads those.
 std::unique_ptr<BlobSource> create_host_store_source();
-// The slices of the plan for BlobRequest::checkout, from other hosts or from nodes.
-std::unique_ptr<BlobSource> create_slice_source();
+// The bundles of the plan for BlobRequest::checkout, from other hosts or from nodes.
+std::unique_ptr<BlobSource> create_bundle_source();
 // Requests by id, in batches.
 std::unique_ptr<BlobSource> create_id_source();
 

@@ -44,6 +44,15 @@ BlobTransfer::BlobTransfer(FetchContext& context, const ObjectStore* store,
   reset_spool();
 }
 
+RequestedBlob BlobTransfer::describe_blob(size_t index) const {
+  RequestedBlob blob = requested_.get_blob(index);
+  if (blob.base_id && (!allows_deltas() || requested_.is_delta_rejected(index) ||
+                       (store_ != nullptr && !store_->contains(*blob.base_id)))) {
+    blob.base_id.reset();
+  }
+  return blob;
+}
+
 void BlobTransfer::run_downloads(const FetchContext& context, size_t count,
                                  absl::FunctionRef<void(size_t index, Buffers& buffers)> download) {
   const std::vector<RequestedBlobs::LargeBlob> large_blobs = requested_.take_large_blobs();

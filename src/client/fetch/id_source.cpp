@@ -16,14 +16,9 @@ constexpr size_t kMaxSmallTransferBlobCount = 1024;
 wire::ObjectsRequest make_objects_request(BlobTransfer& transfer,
                                           const std::vector<size_t>& indexes) {
   const RequestedBlobs& blobs = transfer.get_blobs();
-  const ObjectStore* store = transfer.get_store();
   wire::ObjectsRequest request{.algorithm = blobs.get_blob(indexes.front()).id.get_algorithm()};
   for (const size_t index : indexes) {
-    wire::RequestedObject& object = request.objects.emplace_back(blobs.get_blob(index));
-    if (object.base_id && (!transfer.allows_deltas() || blobs.is_delta_rejected(index) ||
-                           (store != nullptr && !store->contains(*object.base_id)))) {
-      object.base_id.reset();
-    }
+    request.objects.push_back(transfer.describe_blob(index));
   }
   return request;
 }

@@ -54,7 +54,7 @@ void FollowedBlobs::fetch_blobs(FetchContext& context, BlobRequest request, Blob
   std::erase_if(request.blobs,
                 [&](const RequestedBlob& blob) { return objects.contains(blob.id); });
   if (2 * request.blobs.size() < planned_count) {
-    request.checkout.reset();  // Its slices would mostly repeat earlier rounds.
+    request.checkout.reset();  // Its bundles would mostly repeat earlier rounds.
   }
   if (!request.blobs.empty()) {
     throw_if_missing(download_objects(context, objects, request, consumer, progress).missing);

@@ -10,31 +10,50 @@
 namespace weir::server {
 namespace {
 
+// A directory with less than this leaves its items to its parent. A smaller value lets profiles
+// share more pieces, and makes more requests (journal/bundles.md).
+constexpr uint64_t kMinPieceCostBytes = 512 * kKibibyte;
+
+// Items that are in no piece yet.
+struct OpenPiece {
+  std::vector<SlicePart> parts;
+  uint64_t cost_bytes = 0;
+  uint64_t blob_count = 0;
+  uint64_t content_bytes = 0;
+};
+
+// Each directory makes pieces of its own blobs and of what its subdirectories leave open. So the
+// pieces within a subtree are the same for every profile, base and target that has that subtree.
 class BundleCutter {
  public:
   BundleCutter(TreeDiffer& differ, const git::SparseProfile& profile, bool allows_deltas)
       : differ_(differ), profile_(profile), allows_deltas_(allows_deltas) {}
 
   wire::BundlePlan cut(const TreePair& trees) {
-    add_directory(trees, profile_.is_full() ? std::nullopt : std::optional<std::string>(""), 0);
-    finish_piece();
+    OpenPiece rest =
+        cut_directory(trees, profile_.is_full() ? std::nullopt : std::optional<std::string>(""), 0);
+    finish_piece(rest);
     for (const ChangedBlob& blob : excluded_blobs_) {
       plan_.excluded_blobs.push_back({.id = blob.id, .size = blob.size});
     }
     return std::move(plan_);
   }
 
-  // Valid after cut(). It has the base at the first path of each.
+  // Valid after cut(). Each has the base at its first path.
   const std::vector<ChangedBlob>& get_excluded_blobs() const { return excluded_blobs_; }
 
  private:
-  // `partial_path` is unset if the profile has everything below the directory.
-  void add_directory(const TreePair& trees, const std::optional<std::string>& partial_path,
-                     size_t depth) {
+  // Returns the items that are too few for a piece. `partial_path` is unset if the profile has
+  // everything below the directory.
+  OpenPiece cut_directory(const TreePair& trees, const std::optional<std::string>& partial_path,
+                          size_t depth) {
     const std::shared_ptr<const DirectoryDiff> diff = differ_.get_diff(trees, depth);
+    OpenPiece open;
     uint64_t item = 0;
     for (const ChangedBlob& blob : diff->blobs) {
-      add_blob(trees, item++, blob);
+      const SlicePart part{trees, item, item + 1};
+      append_items(open, count_blob(blob), {&part, 1});
+      ++item;
     }
     for (const ChangedDirectory& directory : diff->directories) {
       const std::string path = partial_path ? join_path(*partial_path, directory.name) : "";
@@ -42,64 +61,71 @@ class BundleCutter {
           partial_path ? profile_.get_coverage(path) : git::Coverage::full;
       if (coverage == git::Coverage::partial) {
         git::check_directory_path(path);
-        add_directory(directory.trees, path, depth + 1);
+        const OpenPiece rest = cut_directory(directory.trees, path, depth + 1);
+        append_items(open, rest, rest.parts);
       } else if (coverage == git::Coverage::full) {
-        add_subtree(trees, item, directory.trees, depth + 1);
+        const uint64_t previous_cut_count = cut_count_;
+        const OpenPiece rest = cut_directory(directory.trees, std::nullopt, depth + 1);
+        // If no piece has ended within the subtree, a key names it as one item.
+        const SlicePart whole{trees, item, item + 1};
+        append_items(
+            open, rest,
+            cut_count_ == previous_cut_count ? std::span(&whole, 1) : std::span(rest.parts));
       }
       ++item;
     }
-  }
-
-  // If no piece ends within the subtree, the key names it as one item of its parent.
-  void add_subtree(const TreePair& parent, uint64_t item, const TreePair& trees, size_t depth) {
-    const uint64_t previous_cut_count = cut_count_;
-    const size_t previous_part_count = parts_.size();
-    add_directory(trees, std::nullopt, depth);
-    const bool has_parts = parts_.size() > previous_part_count;
-    if (cut_count_ == previous_cut_count && (has_parts || is_next_item(parent, item))) {
-      parts_.resize(previous_part_count);
-      add_item(parent, item);
+    if (open.cost_bytes >= kMinPieceCostBytes) {
+      finish_piece(open);
     }
+    return open;
   }
 
-  void add_blob(const TreePair& trees, uint64_t item, ChangedBlob blob) {
+  // Returns the totals of `blob`, with no parts.
+  OpenPiece count_blob(ChangedBlob blob) {
     if (!allows_deltas_) {
       blob.base_id = git::ObjectId(blob.id.get_algorithm());
     }
-    if (cost_bytes_ >= kPieceCostBytes ||
-        (parts_.size() == SliceKey::kMaxPartCount && !is_next_item(trees, item))) {
-      finish_piece();
-    }
-    add_item(trees, item);
     totals_ += ChangeTotals::for_blob(blob);
-    cost_bytes_ += estimate_piece_cost(blob);
+    OpenPiece totals{.cost_bytes = estimate_piece_cost(blob)};
     if (blob.size <= wire::kMaxBundledBlobBytes) {
-      ++piece_.blob_count;
-      piece_.content_bytes += blob.size;
+      totals.blob_count = 1;
+      totals.content_bytes = blob.size;
     } else if (excluded_ids_.insert(blob.id).second) {
       excluded_blobs_.push_back(blob);
     }
+    return totals;
   }
 
-  bool is_next_item(const TreePair& trees, uint64_t item) const {
-    return !parts_.empty() && parts_.back().trees == trees && parts_.back().end == item;
-  }
-
-  void add_item(const TreePair& trees, uint64_t item) {
-    if (is_next_item(trees, item)) {
-      ++parts_.back().end;
+  void append_items(OpenPiece& open, const OpenPiece& totals, std::span<const SlicePart> parts) {
+    const bool is_adjacent = parts.size() == 1 && !open.parts.empty() &&
+                             open.parts.back().trees == parts.front().trees &&
+                             open.parts.back().end == parts.front().begin;
+    if (totals.cost_bytes == 0 && !is_adjacent) {
+      return;
+    }
+    if (open.cost_bytes + totals.cost_bytes > kMaxPieceCostBytes ||
+        (!is_adjacent && open.parts.size() + parts.size() > SliceKey::kMaxPartCount)) {
+      finish_piece(open);
+    }
+    if (is_adjacent && !open.parts.empty()) {
+      open.parts.back().end = parts.front().end;
     } else {
-      parts_.push_back({.trees = trees, .begin = item, .end = item + 1});
+      open.parts.insert(open.parts.end(), parts.begin(), parts.end());
     }
+    open.cost_bytes += totals.cost_bytes;
+    open.blob_count += totals.blob_count;
+    open.content_bytes += totals.content_bytes;
   }
 
-  void finish_piece() {
-    if (piece_.blob_count > 0) {
-      piece_.key = PieceKey{SliceKey{allows_deltas_, parts_}}.encode();
-      plan_.pieces.push_back(std::exchange(piece_, {}));
+  // Leaves `open` empty.
+  void finish_piece(OpenPiece& open) {
+    if (open.blob_count > 0) {
+      plan_.pieces.push_back(
+          {.key = PieceKey{SliceKey{allows_deltas_, std::move(open.parts)}}.encode(),
+           .blob_count = open.blob_count,
+           .content_bytes = open.content_bytes});
     }
-    parts_.clear();
-    cost_bytes_ = 0;
+    open = {};
     ++cut_count_;
   }
 
@@ -111,11 +137,6 @@ class BundleCutter {
   absl::flat_hash_set<git::ObjectId> excluded_ids_;
   ChangeTotals totals_;  // It throws past the limits of a checkout.
   uint64_t cut_count_ = 0;
-
-  // The piece in progress.
-  wire::BundlePiece piece_;
-  std::vector<SlicePart> parts_;
-  uint64_t cost_bytes_ = 0;
 };
 
 }  // namespace

@@ -2,7 +2,6 @@
 
 #include "graph/history_index.h"
 #include "server/bundles/bundle_cutter.h"
-#include "server/bundles/range_planner.h"
 #include "server/bundles/shared_work.h"
 #include "server/native/request_objects.h"
 #include "wire/fields.h"
@@ -46,6 +45,20 @@ std::optional<graph::CommitPosition> find_commit(graph::HistoryIndex& history,
 }
 
 }  // namespace
+
+std::vector<TreePair> plan_tree_pairs(graph::HistoryIndex& history,
+                                      const storage::ObjectReader& reader,
+                                      const BundleRange& move) {
+  const auto get_tree = [&](std::optional<graph::CommitPosition> commit) {
+    return commit ? reader.get_id(history.get_graph().get_record(*commit).tree)
+                  : git::ObjectId(reader.get_algorithm());
+  };
+  std::vector<TreePair> pairs;
+  for (const BundleRange& range : plan_ranges(history.get_first_parents(), move)) {
+    pairs.push_back({get_tree(range.base), get_tree(range.target)});
+  }
+  return pairs;
+}
 
 struct BundlePlanner::Query {
   Repository& repository;
@@ -94,19 +107,15 @@ std::optional<wire::BundlePlan> BundlePlanner::try_join_shared_bundles(const Que
   if (!target || base.has_value() != checkout.base_tree.has_value() || !checkout.allows_deltas) {
     return std::nullopt;
   }
-  const std::vector<BundleRange> ranges =
-      plan_ranges(history.get_first_parents(), {.base = base, .target = *target});
+  const std::vector<TreePair> ranges =
+      plan_tree_pairs(history, reader, {.base = base, .target = *target});
   if (ranges.size() > kMaxRangeCount) {
     return std::nullopt;
   }
-  const auto get_tree = [&](std::optional<graph::CommitPosition> commit) {
-    return commit ? query.reader.get_id(history.get_graph().get_record(*commit).tree)
-                  : git::ObjectId(query.reader.get_algorithm());
-  };
   wire::BundlePlan plan;
   uint64_t blob_count = 0;
-  for (const BundleRange& range : ranges) {
-    const PlanPointer bundle = get_bundle(query, {get_tree(range.base), get_tree(range.target)});
+  for (const TreePair& trees : ranges) {
+    const PlanPointer bundle = get_bundle(query, trees);
     blob_count += bundle->count_blobs();
     if (blob_count > request.max_blob_count) {
       return std::nullopt;

@@ -1,11 +1,16 @@
 #pragma once
 
+#include "server/bundles/range_planner.h"
 #include "server/metrics/metrics.h"
 #include "server/native/checkout/tree_differ.h"
 #include "server/repository/repository.h"
 #include "wire/bundles.h"
 
 namespace weir::server {
+
+// Returns the trees of the ranges of `move`.
+std::vector<TreePair> plan_tree_pairs(graph::HistoryIndex& history,
+                                      const storage::ObjectReader& reader, const BundleRange& move);
 
 // Makes plans, without digests. Each bundle is cut once, so a plan of known bundles takes one
 // lookup for each, and compares no trees. Thread-safe.

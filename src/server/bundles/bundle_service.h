@@ -1,7 +1,7 @@
 #pragma once
 
 #include "server/bundles/bundle_planner.h"
-#include "server/bundles/piece_supplier.h"
+#include "server/bundles/bundle_warmer.h"
 #include "server/http/router.h"
 #include "server/repository/registry.h"
 
@@ -27,25 +27,18 @@ class BundleService {
   // The service must outlive the handlers' calls.
   void register_routes(Router& router);
 
-  // Gets this node's share of the pieces of a bundle of the whole tree, before clients ask for
-  // them.
-  void prepare_bundle(Repository& repository, const TreePair& trees,
-                      const std::stop_token& stop_token);
-
  private:
   void serve_plan(net::Request& request, net::Response& response);
   void serve_piece(net::Request& request, net::Response& response);
   void serve_piece_to_peer(net::Request& request, net::Response& response);
-  void add_digests(Repository& repository, uint64_t min_digest_count, wire::BundlePlan& plan);
   void remove_obsolete_pieces(const std::stop_token& stop_token);
 
   RepositoryRegistry& repositories_;
   AdmissionController& admission_;
-  DiffCache& diffs_;
-  const uint64_t capacity_bytes_;
   PieceStore store_;
   PieceSupplier supplier_;
   BundlePlanner planner_;
+  BundleWarmer warmer_;
   prometheus::Counter& sent_bytes_;
 
   // The epoch of garbage collection at which each repository's pieces were last checked. Used by

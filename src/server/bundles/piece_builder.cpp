@@ -55,10 +55,8 @@ Bytes PieceBuilder::build_piece(const Repository& repository, const storage::Obj
     if (!written.emplace(blob.id, blob.base_id).second) {
       continue;
     }
-    // Intervals, profiles, a branch and its merge have many deltas in common, and those of small
-    // blobs are worth their memory. The other records are only copied, or are a piece of their own.
-    if ((!blob.base_id.is_zero() && blob.size <= wire::kMaxBundledBlobBytes) ||
-        caches_.records.contains(repository.get_id(), blob)) {
+    // On an edge, the filler has cached every delta.
+    if (is_record_cached(blob) || caches_.records.contains(repository.get_id(), blob)) {
       caches_.records.write_records(repository.get_id(), reader, {&blob, 1}, sink);
     } else {
       records += encode_record(reader, blob.id, blob.base_id);

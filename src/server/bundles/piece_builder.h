@@ -7,6 +7,13 @@
 
 namespace weir::server {
 
+// Whether a build takes the record of `blob` from the record cache. Intervals, profiles, a branch
+// and its merge have many deltas in common, and those of small blobs are worth their memory. The
+// other records are only copied, or are a piece of their own.
+inline bool is_record_cached(const ChangedBlob& blob) {
+  return !blob.base_id.is_zero() && blob.size <= wire::kMaxBundledBlobBytes;
+}
+
 // Encodes pieces from this node's objects. Thread-safe.
 //
 // Requests from other nodes pass no admission queue, so it limits the builds that compute at once

@@ -77,11 +77,11 @@ std::vector<ChangedBlob> PieceKey::list_blobs(const storage::ObjectReader& reade
   std::erase_if(blobs, is_excluded);
   uint64_t cost_bytes = 0;
   for (const ChangedBlob& blob : blobs) {
-    if (cost_bytes >= kPieceCostBytes) {
-      throw Error(ErrorCode::limit_exceeded, "the piece exceeds the limit of {} estimated bytes",
-                  kPieceCostBytes);
-    }
     cost_bytes += estimate_piece_cost(blob);
+  }
+  if (cost_bytes > kMaxPieceCostBytes) {
+    throw Error(ErrorCode::limit_exceeded, "the piece has {} estimated bytes; the limit is {}",
+                cost_bytes, kMaxPieceCostBytes);
   }
   return blobs;
 }

@@ -7,8 +7,8 @@
 
 namespace weir::server {
 
-// A piece ends once the costs of its blobs reach this.
-inline constexpr uint64_t kPieceCostBytes = 2 * kMebibyte;
+// Bounds the sum of the costs of a piece's blobs.
+inline constexpr uint64_t kMaxPieceCostBytes = 2 * kMebibyte;
 
 // An estimate of the bytes that `blob` adds to a piece. It follows from the trees alone, so every
 // node cuts a bundle at the same files, before anything is encoded.

@@ -45,8 +45,17 @@ PieceContent PieceSupplier::get_piece(const ServablePiece& request) {
   if (std::optional<PieceContent> stored = store_.find_piece(repository, request.key)) {
     return std::move(*stored);
   }
-  return run_shared(loads_, std::pair(repository, request.key),
-                    [&] { return load_piece(request); });
+  return run_shared(loads_, std::pair(repository, request.key), [&] {
+    try {
+      return load_piece(request);
+    } catch (const Error& error) {
+      if (!is_unreadable(error)) {
+        throw;
+      }
+      throw Error(ErrorCode::not_found, "the piece needs an object that is unreadable: {}",
+                  error.what());
+    }
+  });
 }
 
 bool PieceSupplier::is_owner(ByteView key) const {

@@ -32,8 +32,13 @@ class PieceSupplier {
   // The arguments must outlive the supplier.
   PieceSupplier(PieceStore& store, SliceCaches& caches, PeerClient& peers, Metrics& metrics);
 
-  // Concurrent misses share one copy or build.
+  // Concurrent misses share one copy or build. Throws not_found at once if an object of the piece
+  // is unreadable: it may be a version that the client does not need, and that asks by id then.
   PieceContent get_piece(const ServablePiece& request);
+  // The result is empty unless the piece is stored.
+  Bytes find_digest(const Repository& repository, ByteView key) const {
+    return store_.find_digest(repository.get_id(), key);
+  }
   // Whether this node is the first that its clients ask for the piece.
   bool is_owner(ByteView key) const;
 

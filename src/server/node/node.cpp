@@ -125,8 +125,6 @@ Node::Node(NodeConfig config)
       slice_caches_(config_.storage.slice_cache_bytes, peers_, edge_cache_.get(), metrics_),
       bundles_(config_.replica.data_directory / "bundles", config_.storage.bundle_cache_bytes,
                {repositories_, admission_, peers_, slice_caches_, disk_, metrics_}),
-      warmer_(repositories_, slice_caches_,
-              std::bind_front(&BundleService::prepare_bundle, &bundles_), metrics_),
       authorizer_(config_.is_authentication_disabled ? nullptr
                                                      : std::make_unique<TokenAuthorizer>(replica_)),
       dispatcher_(authorizer_

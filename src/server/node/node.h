@@ -13,7 +13,6 @@
 #include "server/edge/tail_evictor.h"
 #include "server/maintenance/maintainer.h"
 #include "server/maintenance/orphan_importer.h"
-#include "server/native/slice_cache_warmer.h"
 #include "server/node/config.h"
 #include "server/node/request_dispatcher.h"
 #include "server/peer/write_forwarder.h"
@@ -86,7 +85,6 @@ class Node {
 
   SliceCaches slice_caches_;
   BundleService bundles_;
-  SliceCacheWarmer warmer_;
 
   SiteService sites_{replica_, config_.trusted_proxies, metrics_};
   TokenExchange token_exchange_{config_.sign_in, replica_, metrics_};

@@ -7,6 +7,7 @@
 #include "server/swarm/shared_planner.h"
 #include "server/swarm/tracker.h"
 #include "util/schema.h"
+#include "wire/bundles.h"
 #include "wire/large_files.h"
 #include "wire/records.h"
 
@@ -19,9 +20,9 @@ constexpr size_t kMaxHostBytes = 128;
 constexpr uint64_t kMaxPieceRequestBytes = kMebibyte;
 
 // The endpoints whose responses any holder of a credential may have, and that stay right forever.
-constexpr std::array kPieceEndpoints = {wire::kHistorySliceEndpoint, wire::kTreeDeltasEndpoint,
+constexpr std::array kPieceEndpoints = {wire::kHistorySliceEndpoint,  wire::kTreeDeltasEndpoint,
                                         wire::kCheckoutSliceEndpoint, wire::kChunksEndpoint,
-                                        wire::kObjectsEndpoint};
+                                        wire::kObjectsEndpoint,       wire::kBundlePieceEndpoint};
 
 wire::proto::ClaimRequest read_claim(net::Request& request) {
   auto claim = parse_message<wire::proto::ClaimRequest>(request.read_body(kMaxClaimBytes));

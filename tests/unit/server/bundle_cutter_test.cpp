@@ -111,6 +111,20 @@ TEST_F(BundleCutterTest, AProfileOfScatteredDirectoriesIsCutAtTheLimitOfAKey) {
       check_bundle({}, files, git::SparseProfile::from_directories(directories)).pieces.size(), 2);
 }
 
+TEST_F(BundleCutterTest, ProfilesAndTargetsShareThePiecesOfALargeDirectory) {
+  ObjectFixture::Files files = {{"readme", "1"}};
+  for (int index = 0; index < 90; ++index) {
+    files[fmt::format("area{}/{}", index % 3, index)] = fmt::format("{:100000}", index);
+  }
+  const wire::BundlePlan whole = check_bundle({}, files);
+  files["area0/new"] = files["readme"] = "2";
+  const wire::BundlePlan cone =
+      check_bundle({}, files, git::SparseProfile::from_directories({"area1"}));
+  ASSERT_EQ(cone.pieces.size(), 3);
+  EXPECT_THAT(whole.pieces, testing::IsSupersetOf({cone.pieces[0], cone.pieces[1]}));
+  EXPECT_EQ(cone.pieces[2].blob_count, 1);
+}
+
 TEST_F(BundleCutterTest, AKeyForMoreThanOnePieceIsRefused) {
   ObjectFixture::Files files;
   for (int index = 0; index < 20; ++index) {

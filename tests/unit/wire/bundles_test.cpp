@@ -19,6 +19,7 @@ TEST(BundleMessagesTest, ARequestKeepsItsFieldsAndItsUnsetCommits) {
   request.target_commit = make_id("target");
   request.max_blob_count = 5;
   request.min_digest_count = 7;
+  request.max_inlined_bytes = 9;
   EXPECT_EQ(BundleRequest::decode(request.encode()), request);
 }
 
@@ -30,7 +31,7 @@ TEST(BundleMessagesTest, ACommitOfAnotherAlgorithmIsInvalid) {
 }
 
 TEST(BundleMessagesTest, EveryChangedByteOfAPlanIsCorruption) {
-  const BundlePlan plan{.pieces = {{"key", 2, 300, "digest"}, {"other key", 1, 5}},
+  const BundlePlan plan{.pieces = {{"key", 2, 300, "digest", "records"}, {"other key", 1, 5}},
                         .excluded_blobs = {{make_id("large"), kMebibyte}}};
   const Bytes message = plan.encode();
   EXPECT_EQ(BundlePlan::decode(message), plan);

@@ -60,6 +60,8 @@ Agent::Agent(const Scenario& scenario, const Assignment& assignment)
       client::BlobRequest{.blobs = list_changed_blobs(scenario.source.get_objects(), base_tree,
                                                       checkout.target_tree, assignment.profile),
                           .checkout = checkout,
+                          .base_commit = assignment.base,
+                          .target_commit = scenario.target,
                           .thread_count = get_thread_count(scenario.options)});
 }
 

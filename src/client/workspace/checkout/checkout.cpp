@@ -369,7 +369,9 @@ class Checkout {
         .uses_sparse_index = uses_sparse_index(repository_, intent_.changes_sparse_state),
         .is_sparse = is_sparse_checkout_enabled(config),
         .is_forced = intent_.is_forced,
-        .assumes_unchanged = config.get_bool("core.ignorestat").value_or(false)};
+        .assumes_unchanged = config.get_bool("core.ignorestat").value_or(false),
+        .head_commit = intent_.old_head.commit,
+        .target_commit = intent_.new_head.commit};
     if (!options.is_sparse || options.is_forced || !expects_files_outside_cone(config)) {
       options.is_present = [this](std::string_view path) {
         return tree_.root.get_status_below(path).has_value();

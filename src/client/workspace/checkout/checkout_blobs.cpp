@@ -113,6 +113,8 @@ CheckoutBlobs::CheckoutBlobs(LocalRepository& repository, ObjectFetcher& fetcher
       fetcher_(fetcher),
       root_(root),
       description_(describe_checkout(options, old_cone)),
+      head_commit_(options.head_commit),
+      target_commit_(options.target_commit),
       arena_(kArenaBytes) {}
 
 void CheckoutBlobs::fetch_all(std::span<FileChange> changes) {
@@ -133,7 +135,7 @@ void CheckoutBlobs::stream_files(std::span<FileChange> changes, FileWriter& writ
       changes, [&](const FileChange& change) { return stores_blobs || !change.is_filtered; });
   if (!absent.empty()) {
     BlobRequest request = create_request(repository_.get_objects(), changes, absent);
-    request.checkout = description_;
+    add_checkout(request);
     WritingConsumer consumer(repository_.get_directory().work_tree, root_, absent, stores_blobs);
     consumer.set_writer(writer);
     const BlobFetchResult result = stores_blobs ? fetcher_.fetch_blobs(request, consumer)
@@ -159,7 +161,7 @@ void CheckoutBlobs::stage_files(std::span<FileChange> changes) {
   }
   const ObjectStore& objects = repository_.get_objects();
   BlobRequest request = create_request(objects, changes, absent);
-  request.checkout = description_;
+  add_checkout(request);
   staging_ = std::make_unique<Staging>();
   staging_->changes = std::move(absent);
   staging_->consumer.emplace(repository_.get_directory().work_tree, root_, staging_->changes,
@@ -210,6 +212,12 @@ bool CheckoutBlobs::fetch_old_blobs(std::span<const FileChange> changes) {
   return !blobs.empty();
 }
 
+void CheckoutBlobs::add_checkout(BlobRequest& request) const {
+  request.checkout = description_;
+  request.base_commit = head_commit_;
+  request.target_commit = target_commit_;
+}
+
 std::vector<FileChange*> CheckoutBlobs::list_absent(std::span<FileChange> changes,
                                                     ChangeFilter is_selected) const {
   std::vector<FileChange*> absent;
@@ -243,7 +251,7 @@ void CheckoutBlobs::fetch_and_keep(std::span<FileChange> changes, ChangeFilter i
   }
   BlobRequest request = create_request(repository_.get_objects(), changes, absent);
   if (is_whole_checkout) {
-    request.checkout = description_;
+    add_checkout(request);
   }
   // Deltas fit in memory. Many whole blobs do not, and are read from their packs again.
   request.bypasses_cache =

@@ -49,6 +49,7 @@ class CheckoutBlobs {
     std::unique_ptr<StagedFetch> fetch;
   };
 
+  void add_checkout(BlobRequest& request) const;
   std::vector<FileChange*> list_absent(std::span<FileChange> changes,
                                        ChangeFilter is_selected) const;
   void fetch_and_keep(std::span<FileChange> changes, ChangeFilter is_selected,
@@ -58,6 +59,8 @@ class CheckoutBlobs {
   ObjectFetcher& fetcher_;
   const Directory& root_;
   const wire::CheckoutRequest description_;
+  const std::optional<git::ObjectId> head_commit_;
+  const std::optional<git::ObjectId> target_commit_;
   ContentArena arena_;
   std::unique_ptr<Staging> staging_;
   uint64_t fetched_count_ = 0;

@@ -34,6 +34,10 @@ struct PlanOptions {
   bool lists_adopted_staged_paths = false;
   // Sorted paths whose state in the index stays, although it is that of `head_tree`.
   std::span<const std::string> kept_staged_paths;
+
+  // The commits of the two trees. They only choose the bundles, so a wrong one costs only time.
+  std::optional<git::ObjectId> head_commit;
+  std::optional<git::ObjectId> target_commit;
 };
 
 struct WorkingTreePlan {

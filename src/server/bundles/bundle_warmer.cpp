@@ -1,4 +1,4 @@
-#include "server/native/slice_cache_warmer.h"
+#include "server/bundles/bundle_warmer.h"
 
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
@@ -9,9 +9,8 @@
 #include "git/commit.h"
 #include "graph/history_index.h"
 #include "replication/model/refs.h"
-#include "server/native/checkout/checkout_planner.h"
-#include "server/native/checkout/slice_key.h"
-#include "wire/protocol.h"
+#include "server/bundles/bundle_cutter.h"
+#include "server/bundles/bundle_planner.h"
 
 namespace weir::server {
 namespace {
@@ -66,21 +65,44 @@ std::optional<git::ObjectId> find_base_of_large_push(Repository& repository,
   return reader.get_id(graph.get_record(*boundary.rbegin()).commit);
 }
 
+// The bundles that a client gets for the move.
+std::vector<TreePair> list_shared_bundles(graph::HistoryIndex& history,
+                                          const storage::ObjectReader& reader,
+                                          const git::ObjectId& base, const git::ObjectId& target) {
+  const graph::CommitList commits = history.get_positions(
+      reader, std::array{reader.get_ordinal(base), reader.get_ordinal(target)});
+  return plan_tree_pairs(history, reader, {.base = commits[0], .target = commits[1]});
+}
+
+// Returns the size of the records.
+uint64_t cache_piece_deltas(SliceCaches& caches, const ServablePiece& piece) {
+  TreeDiffer differ(piece.repository.get_id(), piece.reader, caches.diffs);
+  std::vector<ChangedBlob> blobs = piece.parsed_key.list_blobs(piece.reader, differ);
+  std::erase_if(blobs, std::not_fn(is_record_cached));
+  uint64_t byte_count = 0;
+  CallbackSink counter([&](ByteView record) { byte_count += record.size(); });
+  for (const ChangedBlob& blob : blobs) {
+    caches.records.write_records(piece.repository.get_id(), piece.reader, {&blob, 1}, counter);
+  }
+  return byte_count;
+}
+
 }  // namespace
 
-SliceCacheWarmer::SliceCacheWarmer(RepositoryRegistry& repositories, SliceCaches& caches,
-                                   BundlePreparer prepare_bundle, Metrics& metrics)
+BundleWarmer::BundleWarmer(RepositoryRegistry& repositories, PieceSupplier& supplier,
+                           SliceCaches& caches, uint64_t store_bytes, Metrics& metrics)
     : repositories_(repositories),
       log_(repositories.get_replica()),
       caches_(caches),
-      prepare_bundle_(std::move(prepare_bundle)),
+      supplier_(supplier),
+      store_bytes_(store_bytes),
       is_edge_(log_.get_options().self.role == replication::Role::edge),
       move_count_(metrics.add_counter("weir_native_tip_moves_total",
-                                      "Branch moves that were checked for records to prepare")),
+                                      "Branch moves that were checked for bundles to prepare")),
       branch_task_("follow branches", kFollowInterval,
-                   std::bind_front(&SliceCacheWarmer::follow_branches, this)) {}
+                   std::bind_front(&BundleWarmer::follow_branches, this)) {}
 
-void SliceCacheWarmer::follow_branches(const std::stop_token& stop_token) {
+void BundleWarmer::follow_branches(const std::stop_token& stop_token) {
   const replication::StatePtr state =
       log_.wait_for_change(followed_sequence_, get_deadline_after(kIdleInterval), stop_token);
   followed_sequence_ = state->get_position().sequence;
@@ -88,15 +110,15 @@ void SliceCacheWarmer::follow_branches(const std::stop_token& stop_token) {
     try {
       follow_repository(*state, record, stop_token);
     } catch (const Error& error) {
-      spdlog::warn("cannot prepare the slices of {}: {}", record.name, error.what());
+      spdlog::warn("cannot prepare the bundles of {}: {}", record.name, error.what());
     }
   }
   followed_change_id_ = state->get_last_id();
 }
 
-void SliceCacheWarmer::follow_repository(const replication::State& state,
-                                         const replication::RepositoryRecord& record,
-                                         const std::stop_token& stop_token) {
+void BundleWarmer::follow_repository(const replication::State& state,
+                                     const replication::RepositoryRecord& record,
+                                     const std::stop_token& stop_token) {
   const std::string default_branch = replication::get_head_branch(state, record);
   const auto tip = replication::find_ref(state, record.id, default_branch);
   if (!tip) {
@@ -129,54 +151,36 @@ void SliceCacheWarmer::follow_repository(const replication::State& state,
   });
 }
 
-void SliceCacheWarmer::warm_move(Repository& repository, const git::ObjectId& old_commit,
-                                 const git::ObjectId& new_commit,
-                                 const std::stop_token& stop_token) {
+void BundleWarmer::warm_move(Repository& repository, const git::ObjectId& old_commit,
+                             const git::ObjectId& new_commit, const std::stop_token& stop_token) {
   const storage::ObjectReader reader = repository.open_reader({&new_commit, 1});
   if (!reader.find(old_commit)) {
     return;
   }
   TreeDiffer differ(repository.get_id(), reader, caches_.diffs);
   const TreePair trees{read_root_tree(reader, old_commit), read_root_tree(reader, new_commit)};
-  const wire::CheckoutPlan plan =
-      plan_checkout(differ, {.target_tree = trees.target, .base_tree = trees.base},
-                    list_slice_owner_urls(log_.get_membership()));
-  if (is_edge_ && plan.count_blobs() < kMinLargeMoveBlobCount) {
+  if (is_edge_ && differ.get_totals(trees, 0).blob_count < kMinLargeMoveBlobCount) {
     return;
   }
-  const std::vector<wire::CheckoutSlice> slices = is_edge_ ? list_own_slices(plan) : plan.slices;
-  std::atomic<uint64_t> byte_count = 0;
-  run_on_threads(slices.size(), get_core_count() / kCoresPerThread + 1, [&](size_t index) {
-    if (!stop_token.stop_requested() && byte_count < caches_.capacity_bytes / 2) {
-      TreeDiffer slice_differ(repository.get_id(), reader, caches_.diffs);
-      const std::vector<ChangedBlob> blobs =
-          SliceKey::decode(plan.algorithm, slices[index].key).list_blobs(slice_differ);
-      caches_.filler.fill_records(repository, reader, blobs, slices[index].affinity);
-      CallbackSink counter([&](ByteView record) { byte_count += record.size(); });
-      caches_.records.write_records(repository.get_id(), reader, blobs, counter,
-                                    DeltaForm::grouped);
+  std::vector<Bytes> keys;
+  for (const TreePair& bundle :
+       is_edge_ ? list_shared_bundles(repository.get_history(), reader, old_commit, new_commit)
+                : std::vector{trees}) {
+    std::ranges::move(list_bundle_keys(differ, bundle), std::back_inserter(keys));
+  }
+  std::atomic<uint64_t> piece_bytes = 0;
+  std::atomic<uint64_t> delta_bytes = 0;
+  run_on_threads(keys.size(), get_core_count() / kCoresPerThread + 1, [&](size_t index) {
+    if (stop_token.stop_requested() || piece_bytes >= store_bytes_ / 2) {
+      return;
+    }
+    const ServablePiece piece = ServablePiece::open(repository, keys[index]);
+    if (supplier_.is_owner(piece.key)) {
+      piece_bytes += supplier_.get_piece(piece).get_size();
+    } else if (!is_edge_ && delta_bytes < caches_.capacity_bytes / 2) {
+      delta_bytes += cache_piece_deltas(caches_, piece);
     }
   });
-  if (!is_edge_) {
-    prepare_bundle_(repository, trees, stop_token);
-  }
-}
-
-// Clients rank only the nodes near them, which may be just the edges, so the edges divide a plan
-// among themselves.
-std::vector<wire::CheckoutSlice> SliceCacheWarmer::list_own_slices(
-    const wire::CheckoutPlan& plan) const {
-  const Peer& self = log_.get_options().self;
-  std::vector<Peer> members = log_.get_membership().members;
-  std::erase_if(members, [&](const Peer& peer) { return peer.role != self.role; });
-  std::vector<wire::CheckoutSlice> slices = plan.slices;
-  std::erase_if(slices, [&](const wire::CheckoutSlice& slice) {
-    return std::ranges::any_of(members, [&](const Peer& peer) {
-      return wire::compute_affinity_score(peer.url, slice.affinity) >
-             wire::compute_affinity_score(self.url, slice.affinity);
-    });
-  });
-  return slices;
 }
 
 }  // namespace weir::server

@@ -1,0 +1,173 @@
+#include <algorithm>
+#include <random>
+
+#include "client/fetch/blob_source.h"
+#include "util/text.h"
+#include "wire/bundles.h"
+#include "wire/protocol.h"
+
+namespace weir::client {
+namespace {
+
+// Fewer blobs are requested by id at once, which saves the plan's round trip.
+constexpr size_t kMinBlobsForPlan = 128;
+// Shared bundles also hold intermediate versions, which are mostly short deltas. A node plans a
+// bundle for this client alone if they hold more than this many blobs for each requested one.
+constexpr double kMaxSharedExcessFactor = 3;
+// The same without a base, where a changed file is a whole blob and a delta to apply to it.
+constexpr double kMaxSnapshotExcessFactor = 1.25;
+// Bytes from other hosts cost the cluster nothing.
+constexpr double kMaxPeerExcessFactor = 8;
+// The smallest pieces come with the plan. Where hosts serve each other, that is only for those that
+// are not worth a connection to another host.
+constexpr uint64_t kMaxInlinedBytes = 512 * kKibibyte;
+constexpr uint64_t kMaxPeerInlinedBytes = 128 * kKibibyte;
+constexpr size_t kMaxRepeatedBlobDivisor = 32;
+// Compression and deltas make this a few megabytes.
+constexpr uint64_t kMaxSmallTransferContentBytes = 64 * kMebibyte;
+
+// The cluster does not know the trees of a local commit, but may know their blobs. A node of
+// release 0.5.0 has no bundles, and answers not_found too.
+bool is_absence(const Error& error) {
+  return error.get_code() == ErrorCode::not_found || error.get_code() == ErrorCode::expired;
+}
+
+// Returns a plan with no pieces if they would hold too many blobs that are not pending.
+wire::BundlePlan request_plan(BlobTransfer& transfer, size_t needed_count, bool has_peers) {
+  const auto scale_count = [&](double factor) {
+    return static_cast<uint64_t>(static_cast<double>(needed_count) *
+                                 (has_peers ? kMaxPeerExcessFactor : factor));
+  };
+  const BlobRequest& blobs = transfer.get_request();
+  wire::BundleRequest request{
+      .checkout = blobs.checkout.value(),
+      .base_commit = blobs.base_commit,
+      .target_commit = blobs.target_commit,
+      .max_inlined_bytes = has_peers ? kMaxPeerInlinedBytes : kMaxInlinedBytes};
+  request.checkout.allows_deltas &= transfer.allows_deltas();
+  request.max_blob_count =
+      scale_count(request.checkout.base_tree ? kMaxSharedExcessFactor : kMaxSnapshotExcessFactor);
+  const Bytes body = request.encode();
+  try {
+    auto plan = transfer.get_context().remote.download_message<wire::BundlePlan>(
+        {.endpoint = std::string(wire::kBundlePlanEndpoint), .body = body});
+    if (plan.count_blobs() > scale_count(kMaxSharedExcessFactor)) {
+      plan.pieces.clear();
+    }
+    return plan;
+  } catch (const Error& error) {
+    if (!is_absence(error) && error.get_code() != ErrorCode::limit_exceeded) {
+      throw;
+    }
+    return {};
+  }
+}
+
+// Adds a piece to `plan` for each pending blob that its bundles exclude, or resolves it as large.
+void add_excluded_blobs(BlobTransfer& transfer, wire::BundlePlan& plan) {
+  RequestedBlobs& blobs = transfer.get_blobs();
+  absl::flat_hash_set<size_t> added_indexes;
+  for (const wire::LargeBlob& blob : plan.excluded_blobs) {
+    const std::optional<size_t> index = blobs.find_pending(blob.id);
+    if (index && blob.size >= wire::kLargeBlobBytes) {
+      blobs.resolve_as_large(*index, blob.size);
+    } else if (index && added_indexes.insert(*index).second) {
+      plan.pieces.push_back({.key = wire::encode_single_blob_key(transfer.describe_blob(*index)),
+                             .content_bytes = blob.size});
+    }
+  }
+}
+
+// The blobs of a damaged piece stay pending.
+void receive_inlined_piece(BlobTransfer& transfer, ByteView records,
+                           BlobTransfer::Buffers& buffers) {
+  try {
+    transfer.receive_piece(records, buffers, {.is_chained = true});
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::corruption) {
+      throw;
+    }
+  }
+}
+
+void download_piece(BlobTransfer& transfer, FetchContext& context, const RemoteRequest& request,
+                    BlobTransfer::Buffers& buffers) {
+  bool is_receiving = false;
+  try {
+    context.download(request, /*is_shared=*/true, buffers.message, [&](ByteView message) {
+      is_receiving = true;
+      transfer.receive_piece(message, buffers, {.is_chained = true});
+      is_receiving = false;
+    });
+  } catch (const Error& error) {
+    // A piece whose objects have expired or are unreadable leaves its blobs pending.
+    if (is_receiving || !is_absence(error)) {
+      throw;
+    }
+  }
+}
+
+void fetch_pieces(BlobTransfer& transfer, std::span<const wire::BundlePiece> pieces) {
+  std::vector<RemoteRequest> requests;
+  uint64_t content_bytes = 0;
+  std::vector<ByteView> inlined;
+  for (const wire::BundlePiece& piece : pieces) {
+    if (!piece.inlined.empty()) {
+      inlined.emplace_back(piece.inlined);
+      continue;
+    }
+    content_bytes += piece.content_bytes;
+    requests.push_back(
+        {.endpoint = fmt::format("{}/{}", wire::kBundlePieceEndpoint, encode_hex(piece.key)),
+         .affinity = wire::compute_piece_affinity(piece.key)});
+  }
+  FetchContext context =
+      transfer.get_context().for_transfer(content_bytes <= kMaxSmallTransferContentBytes);
+  const std::unique_ptr<Prefetch> prefetch = context.prefetch(requests);
+  if (!prefetch) {
+    // The first clients then wait for different pieces, which the nodes build in parallel.
+    std::ranges::shuffle(requests, std::minstd_rand(std::random_device()()));
+  }
+  transfer.run_downloads(
+      context, requests.size() + inlined.size(), [&](size_t index, BlobTransfer::Buffers& buffers) {
+        if (index < requests.size()) {
+          download_piece(transfer, context, requests[index], buffers);
+        } else {
+          receive_inlined_piece(transfer, inlined[index - requests.size()], buffers);
+        }
+      });
+}
+
+class BundleSource final : public BlobSource {
+ public:
+  void supply_blobs(BlobTransfer& transfer) override {
+    const BlobRequest& request = transfer.get_request();
+    const size_t pending_count = transfer.get_blobs().list_pending().size();
+    if (pending_count < kMinBlobsForPlan) {
+      return;
+    }
+    transfer.get_context().remote.discover_nodes();
+    if (!request.checkout) {
+      return;
+    }
+    const bool has_peers = transfer.get_context().find_tracker_affinity().has_value();
+    // The pieces would repeat what earlier sources have supplied.
+    const size_t supplied_count = transfer.get_blobs().get_distinct_count() - pending_count;
+    if (!has_peers && (request.has_many_moves ||
+                       supplied_count > request.blobs.size() / kMaxRepeatedBlobDivisor)) {
+      return;
+    }
+    wire::BundlePlan plan =
+        request_plan(transfer, request.blobs.size() - supplied_count, has_peers);
+    add_excluded_blobs(transfer, plan);
+    fetch_pieces(transfer, plan.pieces);
+  }
+};
+
+}  // namespace
+
+std::unique_ptr<BlobSource> create_bundle_source() {
+  return std::make_unique<BundleSource>();
+}
+
+}  // namespace weir::client

@@ -1,0 +1,96 @@
+#include "server/bundles/plan_completion.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "platform/threads.h"
+#include "util/blocking.h"
+
+namespace weir::server {
+namespace {
+
+// The pieces that one request loads at once. Most loads are waits for other nodes.
+constexpr size_t kLoadThreadCount = 8;
+constexpr uint64_t kMaxInlinedBytes = kMebibyte;
+
+// As for a piece of deltas or of compressed text.
+uint64_t estimate_size(const wire::BundlePiece& piece) {
+  constexpr uint64_t kBytesPerBlob = 64;
+  constexpr uint64_t kContentDivisor = 4;
+  return piece.blob_count * kBytesPerBlob + piece.content_bytes / kContentDivisor;
+}
+
+// Returns the indexes of the smallest pieces that are expected to fit in `limit_bytes`.
+std::vector<size_t> list_smallest_pieces(const wire::BundlePlan& plan, uint64_t limit_bytes) {
+  std::vector<size_t> indexes(plan.pieces.size());
+  std::iota(indexes.begin(), indexes.end(), 0);
+  std::ranges::sort(indexes, {}, [&](size_t index) { return estimate_size(plan.pieces[index]); });
+  uint64_t total_bytes = 0;
+  const auto end = std::ranges::find_if(indexes, [&](size_t index) {
+    total_bytes += estimate_size(plan.pieces[index]);
+    return total_bytes > limit_bytes;
+  });
+  indexes.erase(end, indexes.end());
+  return indexes;
+}
+
+// The client learns of a piece that cannot be built when it asks for that piece.
+std::optional<PieceContent> try_get_piece(PieceSupplier& supplier, Repository& repository,
+                                          const Bytes& key) {
+  try {
+    return supplier.get_piece(ServablePiece::open(repository, key));
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::not_found && error.get_code() != ErrorCode::expired) {
+      throw;
+    }
+    return std::nullopt;
+  }
+}
+
+}  // namespace
+
+uint64_t complete_plan(PieceSupplier& supplier, Repository& repository,
+                       const wire::BundleRequest& request, wire::BundlePlan& plan) {
+  const uint64_t limit_bytes = std::min(request.max_inlined_bytes, kMaxInlinedBytes);
+  const std::vector<size_t> smallest = list_smallest_pieces(plan, limit_bytes);
+  std::vector<bool> is_small(plan.pieces.size());
+  for (const size_t index : smallest) {
+    is_small[index] = true;
+  }
+  std::vector<size_t> missing;
+  for (size_t index = 0; index < plan.pieces.size(); ++index) {
+    wire::BundlePiece& piece = plan.pieces[index];
+    piece.digest = supplier.find_digest(repository, piece.key);
+    if (piece.digest.empty() && (is_small[index] || index < request.min_digest_count)) {
+      missing.push_back(index);
+    }
+  }
+
+  std::vector<std::optional<PieceContent>> loaded(plan.pieces.size());
+  if (!missing.empty()) {
+    const BlockingScope blocking;
+    run_on_threads(missing.size(), kLoadThreadCount, [&](size_t task) {
+      const size_t index = missing[task];
+      if (auto content = try_get_piece(supplier, repository, plan.pieces[index].key)) {
+        plan.pieces[index].digest = content->get_digest();
+        loaded[index] = is_small[index] ? std::move(content) : std::nullopt;
+      }
+    });
+  }
+
+  uint64_t inlined_bytes = 0;
+  for (const size_t index : smallest) {
+    wire::BundlePiece& piece = plan.pieces[index];
+    const std::optional<PieceContent> content =
+        loaded[index] || piece.digest.empty() ? loaded[index]
+                                              : try_get_piece(supplier, repository, piece.key);
+    if (content && inlined_bytes + content->get_size() <= limit_bytes) {
+      MemorySink sink(piece.inlined);
+      content->write_to(sink);
+      inlined_bytes += content->get_size();
+    }
+  }
+  return inlined_bytes;
+}
+
+}  // namespace weir::server
