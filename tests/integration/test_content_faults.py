@@ -426,7 +426,7 @@ def test_failing_read_waits_for_one_retry_timeout(
             assert file.read(1) == content[:1]
 
 
-def test_lost_blob_fails_no_other_file_of_its_bundle(git, start_cluster, daemon, tmp_path):
+def test_lost_blob_fails_no_other_file_of_its_blob_group(git, start_cluster, daemon, tmp_path):
     cluster, origin = start_private_origin(git, start_cluster, tmp_path)
     files = make_random_files(10, 20000)
     origin.commit(files)

@@ -3,7 +3,7 @@
 import shutil
 
 import pytest
-from support.mounts import list_stored_blobs, read_bundles
+from support.mounts import list_stored_blobs, read_blob_groups
 from support.programs import run_command
 
 pytestmark = pytest.mark.usefixtures("daemon")
@@ -26,8 +26,8 @@ def test_listing_of_all_objects_downloads_nothing(workspace, tmp_path, program_n
         command = ["bash", "-c", 'exec -a git "$0" "$@"', program, "-C", workspace.path]
         assert " blob " not in run_command([*command, "cat-file", "--batch-check", option]).stdout
     blobs = workspace.get_output("ls-tree", "-r", "--object-only", "HEAD").split()
-    bundles = b"".join(read_bundles(tmp_path / "cache"))
-    assert [blob for blob in blobs if bytes.fromhex(blob) in bundles] == []
+    groups = b"".join(read_blob_groups(tmp_path / "cache"))
+    assert [blob for blob in blobs if bytes.fromhex(blob) in groups] == []
     assert list_stored_blobs(workspace) == set()
 
 

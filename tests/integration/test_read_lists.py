@@ -6,7 +6,7 @@ import random
 
 import pytest
 from support import wait_until
-from support.mounts import MeteredOrigin, read_bundles
+from support.mounts import MeteredOrigin, read_blob_groups
 from support.relay_proxy import CREDENTIALS, RelayProxy
 
 pytestmark = pytest.mark.usefixtures("daemon")
@@ -29,7 +29,7 @@ def read_list(workspace):
 
 def wait_for_prefetch(metered, contents):
     def has_all_contents():
-        stored = b"".join(read_bundles(metered.cache))
+        stored = b"".join(read_blob_groups(metered.cache))
         return all(content[:100] in stored for content in contents)
 
     wait_until(has_all_contents, "the prefetch")
@@ -102,7 +102,7 @@ def test_prefetch_scales_with_the_latency_behind_a_proxy(metered):
         assert (workspace.path / "dir0/file").read_bytes() == files["dir0/file"]
 
         def count_stored_files():
-            stored = b"".join(read_bundles(metered.cache))
+            stored = b"".join(read_blob_groups(metered.cache))
             return sum(content[:100] in stored for content in files.values())
 
         wait_until(lambda: count_stored_files() >= 20, "the prefetch of 20 directories")

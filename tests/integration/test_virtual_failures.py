@@ -188,7 +188,7 @@ def test_mount_takes_the_token_of_the_latest_command(git, start_cluster, tmp_pat
     assert (path / "dir0/file").read_text() == "content 0\n"
 
 
-def test_damaged_bundle_in_the_host_store_is_never_content(origin, tmp_path):
+def test_damaged_blob_group_in_the_host_store_is_never_content(origin, tmp_path):
     contents = [os.urandom(1000) for _ in range(2)]
     origin.commit({"file": contents[0]})
     environment = {"XDG_CACHE_HOME": str(tmp_path / "cache")}

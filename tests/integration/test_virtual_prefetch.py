@@ -1,4 +1,4 @@
-"""What a mount downloads before it is read, and what it takes from earlier bundles."""
+"""What a mount downloads before it is read, and what it takes from earlier blob groups."""
 
 import contextlib
 import os
@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 from support import wait_until
 from support.metering_proxy import DelayingProxy
-from support.mounts import MeteredOrigin, get_git_directory, list_stored_blobs, read_bundles
+from support.mounts import MeteredOrigin, get_git_directory, list_stored_blobs, read_blob_groups
 from support.programs import run_command, run_weir
 from support.workspaces import read_working_tree
 
@@ -20,12 +20,12 @@ FILE_BYTES = 50_000
 
 
 def make_content(seed):
-    """Incompressible content appears verbatim in its bundle."""
+    """Incompressible content appears verbatim in its blob group."""
     return random.Random(seed).randbytes(FILE_BYTES)
 
 
-def count_bundles(cache, content):
-    return sum(content[:100] in bundle for bundle in read_bundles(cache))
+def count_blob_groups(cache, content):
+    return sum(content[:100] in group for group in read_blob_groups(cache))
 
 
 @pytest.fixture
@@ -39,16 +39,16 @@ def test_unchanged_files_of_a_directory_are_not_downloaded_again(metered):
     workspace = metered.mount("first")
     metered.check_workspace(workspace, "main")
 
-    # Each new file moves the boundary between the directory's two bundles, so both are new.
+    # Each new file moves the boundary between the directory's two groups, so both are new.
     for sync_count in range(1, 4):
         content = make_content(f"added {sync_count}")
         metered.commit({f"dir/added{sync_count}": content})
         workspace.run_weir("sync", env=metered.env)
-        wait_until(lambda: count_bundles(metered.cache, content), "the prefetch")
+        wait_until(lambda: count_blob_groups(metered.cache, content), "the prefetch")
     # A second workspace has nothing in the kernel's cache.
     metered.check_workspace(metered.mount("other"), "main")
     assert len(files) * FILE_BYTES < metered.get_sent_bytes() < (len(files) + 4) * FILE_BYTES
-    assert count_bundles(metered.cache, files["dir/file00"]) == 1
+    assert count_blob_groups(metered.cache, files["dir/file00"]) == 1
 
 
 def test_changed_files_arrive_as_deltas_that_any_workspace_can_read(metered):
@@ -148,7 +148,7 @@ def test_concurrent_mounts_of_different_commits_download_once(metered):
 
 @pytest.mark.parametrize("pattern", ["bundle-index-*", "bundles/*"])
 @pytest.mark.parametrize("damage", ["overwrite", "truncate", "remove"])
-def test_damaged_bundles_and_indexes_cost_only_downloads(metered, pattern, damage):
+def test_damaged_blob_groups_and_indexes_cost_only_downloads(metered, pattern, damage):
     files = {f"dir/file{index}": make_content(index) for index in range(5)}
     metered.commit(files)
     workspace = metered.mount("first")
@@ -183,9 +183,9 @@ def test_small_store_does_not_download_a_directory_for_each_file(metered, cache_
     workspace = metered.mount("workspace")
     for path, content in files.items():
         assert (workspace.path / path).read_bytes() == content
-    # One prefetch and one miss for each bundle, and then single files.
+    # One prefetch and one miss for each group, and then single files.
     assert metered.get_sent_bytes() < 3.1 * len(files) * FILE_BYTES
-    assert sum(map(len, read_bundles(metered.cache))) < 6 << 20
+    assert sum(map(len, read_blob_groups(metered.cache))) < 6 << 20
     assert list_stored_blobs(workspace) == set()
 
 
@@ -201,7 +201,7 @@ def test_store_on_a_full_file_system_makes_room_for_new_content(metered, daemon)
         for path, content in files.items():
             assert (workspace.path / path).read_bytes() == content
         assert metered.get_sent_bytes() < 1.1 * len(files) * FILE_BYTES
-        assert count_bundles(metered.cache, files["dir0/file"]) == 0
+        assert count_blob_groups(metered.cache, files["dir0/file"]) == 0
     finally:
         daemon.stop()
         run_command(["umount", "--lazy", metered.cache])
@@ -251,7 +251,7 @@ def test_reading_several_directories_prefetches_others(origin, tmp_path):
     workspace = origin.clone("--virtual", env={"XDG_CACHE_HOME": str(tmp_path / "cache")})
 
     def list_prefetched_paths():
-        return [path for path in unread if count_bundles(tmp_path / "cache", unread[path])]
+        return [path for path in unread if count_blob_groups(tmp_path / "cache", unread[path])]
 
     paths = ["dir00/file"]
     while paths:

@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from support import wait_until
-from support.mounts import list_mount_points, list_stored_blobs, read_bundles
+from support.mounts import list_mount_points, list_stored_blobs, read_blob_groups
 from support.programs import run_command, run_weir
 from support.workspaces import (
     Workspace,
@@ -34,7 +34,7 @@ def make_files(directory_count=8, file_count=8, version=1):
 
 
 def has_downloaded(cache, blob):
-    return any(bytes.fromhex(blob) in bundle for bundle in read_bundles(cache))
+    return any(bytes.fromhex(blob) in group for group in read_blob_groups(cache))
 
 
 def list_downloaded_blobs(workspace, cache):
@@ -329,10 +329,10 @@ def test_sync_prefetches_what_was_read_before(origin, cache, cached):
 def test_workspaces_share_one_request_for_each_directory(origin, cache, cached):
     origin.commit(make_files(directory_count=20, file_count=50))
     workspaces = [origin.clone("--virtual", name=name, **cached) for name in "ab"]
-    history_count = len(read_bundles(cache))
+    history_count = len(read_blob_groups(cache))
     for workspace in workspaces:
         origin.check_workspace(workspace, "main")
-        assert len(read_bundles(cache)) == history_count + 20
+        assert len(read_blob_groups(cache)) == history_count + 20
         assert list_stored_blobs(workspace) == set()
 
 

@@ -32,8 +32,8 @@ def get_git_directory(workspace: Workspace) -> Path:
     return Path(workspace.get_output("rev-parse", "--absolute-git-dir"))
 
 
-def read_bundles(cache_directory: Path) -> list[bytes]:
-    """Returns the bundles in a host store. A bundle has the raw ids of its blobs."""
+def read_blob_groups(cache_directory: Path) -> list[bytes]:
+    """Returns the blob groups in a host store. A group has the raw ids of its blobs."""
     return [path.read_bytes() for path in cache_directory.glob("weir/*/*/bundles/[0-9a-f]*")]
 
 

@@ -13,7 +13,7 @@ namespace {
 
 constexpr uint64_t kBaseCacheBytes = 16 * kMebibyte;
 constexpr uint64_t kMemoryBytes = 48 * kMebibyte;
-// A smaller store may evict a bundle before its blobs are read.
+// A smaller store may evict a group before its blobs are read.
 constexpr uint64_t kMinSufficientStoreBytes = 2 * kMemoryBytes;
 // A type and a size, and the id of a delta's base.
 constexpr size_t kMaxEntryHeaderBytes = 64;
@@ -145,12 +145,12 @@ std::optional<BlobCache::Blob> BlobCache::try_read(const git::ObjectId& id, size
     }
     return std::optional<Blob>();
   };
-  std::optional<Blob> blob = try_source([&] { return read_from_bundles(id, max_depth); });
+  std::optional<Blob> blob = try_source([&] { return read_from_groups(id, max_depth); });
   return blob ? std::move(blob) : try_source([&] { return read_from_packs(id); });
 }
 
-std::optional<BlobCache::Blob> BlobCache::read_from_bundles(const git::ObjectId& id,
-                                                            size_t max_depth) {
+std::optional<BlobCache::Blob> BlobCache::read_from_groups(const git::ObjectId& id,
+                                                           size_t max_depth) {
   std::optional<Bytes> entry = read_entry(id, SIZE_MAX);
   if (!entry) {
     return std::nullopt;
@@ -201,7 +201,7 @@ std::optional<Bytes> BlobCache::read_entry(const git::ObjectId& id, size_t max_s
   if (const std::shared_ptr<const Bytes> entry = memory_entries_.find(id)) {
     return entry->substr(0, max_size);
   }
-  return host_store_ != nullptr ? host_store_->get_bundles().read_entry(id, max_size)
+  return host_store_ != nullptr ? host_store_->get_blob_groups().read_entry(id, max_size)
                                 : std::nullopt;
 }
 
@@ -219,7 +219,7 @@ std::optional<PackedLocation> BlobCache::find_in_store_packs(const git::ObjectId
 
 void BlobCache::add_records(ByteView records) {
   const bool is_stored =
-      host_store_ != nullptr && host_store_->get_bundles().add_bundle(records) &&
+      host_store_ != nullptr && host_store_->get_blob_groups().add_group(records) &&
       host_store_->get_directory().get_options().max_bytes >= kMinSufficientStoreBytes;
   wire::RecordReader reader(records);
   while (const std::optional<wire::Record> record = reader.read_next()) {

@@ -10,13 +10,13 @@
 namespace weir::client {
 
 // Small blobs by id, from wherever this host has them: the local repository, or the host store's
-// bundles and packs. What it downloads goes to the host store and not to the repository, and to a
+// groups and packs. What it downloads goes to the host store and not to the repository, and to a
 // bounded memory if the store is off, small or full. Thread-safe.
 class BlobCache {
  public:
   struct Blob {
     Bytes content;
-    Bytes whole_entry;  // Its pack entry, if a bundle has it as one that is no delta.
+    Bytes whole_entry;  // Its pack entry, if a group has it as one that is no delta.
   };
 
   // The arguments must outlive it. `host_store` may be null.
@@ -50,7 +50,7 @@ class BlobCache {
 
   std::optional<Blob> try_read(const git::ObjectId& id, size_t max_depth);
   // These return unverified content, and throw for malformed data.
-  std::optional<Blob> read_from_bundles(const git::ObjectId& id, size_t max_depth);
+  std::optional<Blob> read_from_groups(const git::ObjectId& id, size_t max_depth);
   std::optional<Blob> read_from_packs(const git::ObjectId& id);
 
   bool is_within_depth(const git::ObjectId& id, size_t max_depth) const;

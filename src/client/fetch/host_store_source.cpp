@@ -52,9 +52,9 @@ class StoredBlobCopier {
   StoredBlobCopier(BlobTransfer& transfer, std::span<const size_t> pending)
       : transfer_(transfer), reader_(store_.get_algorithm(), kBaseCacheBytes) {
     const PackList packs = stored_packs_.open_other_packs(store_);
-    StoredBundles& bundles = host_store_.get_bundles();
-    const bool has_bundles = !bundles.is_empty();
-    if (packs.empty() && !has_bundles) {
+    StoredBlobGroups& groups = host_store_.get_blob_groups();
+    const bool has_groups = !groups.is_empty();
+    if (packs.empty() && !has_groups) {
       return;
     }
     for (const size_t index : pending) {
@@ -63,16 +63,16 @@ class StoredBlobCopier {
     for (const PackPointer& pack : packs) {
       find_hits(pack);
     }
-    for (const size_t index : has_bundles ? pending : std::span<const size_t>()) {
+    for (const size_t index : has_groups ? pending : std::span<const size_t>()) {
       const git::ObjectId& id = request_.blobs[index].id;
-      if (missed_.contains(id) && bundles.read_entry(id, /*max_size=*/0)) {
-        bundled_indexes_.push_back(index);
+      if (missed_.contains(id) && groups.read_entry(id, /*max_size=*/0)) {
+        grouped_indexes_.push_back(index);
         missed_.erase(id);
       }
     }
   }
 
-  bool has_any_blob() const { return !sources_.empty() || !bundled_indexes_.empty(); }
+  bool has_any_blob() const { return !sources_.empty() || !grouped_indexes_.empty(); }
 
   // Leaves the damaged blobs pending.
   void copy_blobs() {
@@ -91,7 +91,7 @@ class StoredBlobCopier {
         deliver_packed_blob(*source, hit, buffers);
       }
     });
-    copy_bundled_blobs();
+    copy_grouped_blobs();
     if (writer_) {
       writer_->commit();
     }
@@ -212,16 +212,16 @@ class StoredBlobCopier {
     deliver_blob(hit.index, object->data);
   }
 
-  void copy_bundled_blobs() {
-    if (bundled_indexes_.empty()) {
+  void copy_grouped_blobs() {
+    if (grouped_indexes_.empty()) {
       return;
     }
     BlobCache cache(store_, &host_store_);
     cache.refresh_packs();
-    run_on_threads(bundled_indexes_.size(),
-                   choose_thread_count(bundled_indexes_.size(), kBlobsPerTask),
+    run_on_threads(grouped_indexes_.size(),
+                   choose_thread_count(grouped_indexes_.size(), kBlobsPerTask),
                    [&](size_t position) {
-                     const size_t index = bundled_indexes_[position];
+                     const size_t index = grouped_indexes_[position];
                      const git::ObjectId& id = request_.blobs[index].id;
                      if (const std::optional<BlobCache::Blob> blob = cache.try_read(id)) {
                        write_blob(id, blob->whole_entry, blob->content);
@@ -269,7 +269,7 @@ class StoredBlobCopier {
 
   absl::flat_hash_map<git::ObjectId, size_t> missed_;  // The first index of each id.
   std::vector<SourcePack> sources_;
-  std::vector<size_t> bundled_indexes_;
+  std::vector<size_t> grouped_indexes_;
   std::once_flag writer_flag_;
   std::optional<PackWriter> writer_;
 };

@@ -8,7 +8,7 @@
 #include <memory>
 
 #include "client/host_store/download_locks.h"
-#include "client/host_store/stored_bundles.h"
+#include "client/host_store/stored_blob_groups.h"
 #include "client/host_store/stored_chunks.h"
 #include "client/host_store/stored_packs.h"
 #include "client/store/config.h"
@@ -31,7 +31,7 @@ class HostStore {
 
   StoreDirectory& get_directory() { return directory_; }
   StoredPacks& get_packs() { return packs_; }
-  StoredBundles& get_bundles() { return bundles_; }
+  StoredBlobGroups& get_blob_groups() { return groups_; }
   StoredChunks& get_chunks() { return chunks_; }
   DownloadLocks& get_locks() { return locks_; }
 
@@ -54,7 +54,7 @@ class HostStore {
   StoreDirectory directory_;
   DownloadLocks locks_{directory_};
   StoredPacks packs_{directory_};
-  StoredBundles bundles_{directory_};
+  StoredBlobGroups groups_{directory_};
   StoredChunks chunks_{directory_};
 };
 

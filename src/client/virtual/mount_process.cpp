@@ -301,7 +301,7 @@ class Mount {
     alternate_.release_if_idle();
     blobs_.close_idle_blobs();
     if (HostStore* host_store = fetcher_.get_context().host_store.get()) {
-      host_store->get_bundles().close_files();
+      host_store->get_blob_groups().close_files();
       host_store->get_directory().evict_if_due();
     }
     nodes_.compact_journal();
@@ -321,9 +321,9 @@ class Mount {
   TreeCatalog catalog_{objects_, fetcher_, *storage_};
   ReadHistory history_{paths_.root / "reads", get_shared_history_path(repository_)};
   const bool prefetches_ = repository_.get_config().get_integer("weir.prefetchlimit") != 0;
-  BundleCache bundles_{objects_, fetcher_, catalog_, history_, prefetches_};
-  Prefetcher prefetcher_{fetcher_, catalog_, bundles_, history_, prefetches_};
-  MountedBlobReader blobs_{objects_, fetcher_, bundles_, prefetcher_, history_, paths_.root};
+  BlobGroupCache groups_{objects_, fetcher_, catalog_, history_, prefetches_};
+  Prefetcher prefetcher_{fetcher_, catalog_, groups_, history_, prefetches_};
+  MountedBlobReader blobs_{objects_, fetcher_, groups_, prefetcher_, history_, paths_.root};
 
   ChangeLog change_log_;
   RepositoryTreeSource source_{catalog_, blobs_};

@@ -14,7 +14,7 @@ void check_size(const MountedBlob& blob, ByteView verified_content) {
   check_mounted_blob(blob.id, blob.size, blob.id, verified_content.size());
 }
 
-BundleDirectory get_directory(const MountedBlob& blob) {
+BlobGroupDirectory get_directory(const MountedBlob& blob) {
   return {blob.enclosing_trees.empty() ? git::ObjectId() : blob.enclosing_trees.front(),
           std::string(get_parent_prefix(blob.path))};
 }
@@ -22,11 +22,11 @@ BundleDirectory get_directory(const MountedBlob& blob) {
 }  // namespace
 
 MountedBlobReader::MountedBlobReader(const ObjectStore& objects, ObjectFetcher& fetcher,
-                                     BundleCache& bundles, Prefetcher& prefetcher,
+                                     BlobGroupCache& groups, Prefetcher& prefetcher,
                                      ReadHistory& history, Path temporary_directory)
     : objects_(objects),
       fetcher_(fetcher),
-      bundles_(bundles),
+      groups_(groups),
       prefetcher_(prefetcher),
       history_(history),
       large_blobs_(objects, fetcher, std::move(temporary_directory)),
@@ -60,11 +60,11 @@ void MountedBlobReader::record_cached_read(const MountedBlob& blob) {
 
 void MountedBlobReader::close_idle_blobs() {
   large_blobs_.close_idle_blobs();
-  bundles_.refresh_packs();
+  groups_.refresh_packs();
 }
 
 std::optional<Bytes> MountedBlobReader::try_read_locally(const MountedBlob& blob) {
-  std::optional<Bytes> content = bundles_.try_read_blob(blob.id);
+  std::optional<Bytes> content = groups_.try_read_blob(blob.id);
   if (content) {
     check_size(blob, *content);
     record_read(blob, /*was_missed=*/false);
@@ -106,7 +106,7 @@ Bytes MountedBlobReader::load_small_blob(const MountedBlob& blob) {
   LoadedBlob loaded;
   // This also finds an object that Git has just written.
   if (!objects_.try_read_header(blob.id)) {
-    loaded = bundles_.load_blob(blob.id, find_bundle_key(blob), get_directory(blob));
+    loaded = groups_.load_blob(blob.id, find_group_key(blob), get_directory(blob));
   }
   record_read(blob, loaded.was_missed);
   if (loaded.content) {
@@ -121,14 +121,14 @@ Bytes MountedBlobReader::load_small_blob(const MountedBlob& blob) {
   return content;
 }
 
-BundleKey MountedBlobReader::find_bundle_key(const MountedBlob& blob) {
-  return bundles_.find_key(get_directory(blob).tree, blob.id);
+BlobGroupKey MountedBlobReader::find_group_key(const MountedBlob& blob) {
+  return groups_.find_key(get_directory(blob).tree, blob.id);
 }
 
 void MountedBlobReader::record_read(const MountedBlob& blob, bool was_missed) {
   const bool was_read_before = history_.record_read(blob.path, blob.id);
   prefetcher_.record_use(
-      {find_bundle_key(blob), blob.path, blob.enclosing_trees, was_missed, was_read_before});
+      {find_group_key(blob), blob.path, blob.enclosing_trees, was_missed, was_read_before});
 }
 
 }  // namespace weir::client

@@ -19,7 +19,7 @@ struct MountedBlob {
 class MountedBlobReader {
  public:
   // The references must outlive it. It puts unnamed temporary files in `temporary_directory`.
-  MountedBlobReader(const ObjectStore& objects, ObjectFetcher& fetcher, BundleCache& bundles,
+  MountedBlobReader(const ObjectStore& objects, ObjectFetcher& fetcher, BlobGroupCache& groups,
                     Prefetcher& prefetcher, ReadHistory& history, Path temporary_directory);
 
   // Returns verified bytes, fewer than `size` only at the end of the blob. Throws corruption if the
@@ -45,12 +45,12 @@ class MountedBlobReader {
   Bytes load_range(const MountedBlob& blob, uint64_t offset, size_t size);
   Bytes read_small_range(const MountedBlob& blob, uint64_t offset, size_t size);
   Bytes load_small_blob(const MountedBlob& blob);
-  BundleKey find_bundle_key(const MountedBlob& blob);
+  BlobGroupKey find_group_key(const MountedBlob& blob);
   void record_read(const MountedBlob& blob, bool was_missed);
 
   const ObjectStore& objects_;
   ObjectFetcher& fetcher_;
-  BundleCache& bundles_;
+  BlobGroupCache& groups_;
   Prefetcher& prefetcher_;
   ReadHistory& history_;
   OpenLargeBlobs large_blobs_;

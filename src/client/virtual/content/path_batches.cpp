@@ -14,13 +14,13 @@ constexpr size_t kBatchBlobCount = 1024;
 
 }  // namespace
 
-PathBatches::PathBatches(TreeCatalog& catalog, BundleCache& bundles, const git::ObjectId& root_tree,
-                         const std::vector<std::string>& paths)
+PathBatches::PathBatches(TreeCatalog& catalog, BlobGroupCache& groups,
+                         const git::ObjectId& root_tree, const std::vector<std::string>& paths)
     : catalog_(catalog),
-      bundles_(bundles),
+      groups_(groups),
       root_tree_(root_tree),
-      has_peers_(bundles.has_peers()),
-      free_bytes_(bundles.get_capacity_bytes()) {
+      has_peers_(groups.has_peers()),
+      free_bytes_(groups.get_capacity_bytes()) {
   absl::flat_hash_map<std::string_view, size_t> indexes;
   for (const std::string_view path : paths) {
     const std::string_view prefix = get_parent_prefix(path);
@@ -53,34 +53,34 @@ std::vector<RequestedBlob> PathBatches::take_batch() {
 }
 
 void PathBatches::add_directory(const ListedDirectory& directory) {
-  const BundleDirectory version{catalog_.resolve_directory(root_tree_, directory.prefix),
-                                std::string(directory.prefix)};
-  const std::shared_ptr<const BundleLayout> layout = bundles_.find_layout(version.tree);
+  const BlobGroupDirectory version{catalog_.resolve_directory(root_tree_, directory.prefix),
+                                   std::string(directory.prefix)};
+  const std::shared_ptr<const BlobGroupLayout> layout = groups_.find_layout(version.tree);
   const SizesPointer sizes = catalog_.find_sizes(version.tree);
   if (!layout || !sizes) {
     return;  // It is outside the profile.
   }
   const ListingPointer listing = catalog_.get_listing(version.tree);
-  std::map<uint32_t, BundleLayout::Part> listed_parts;
+  std::map<uint32_t, BlobGroupLayout::Part> listed_parts;
   for (const std::string_view name : directory.names) {
     const ListedEntry* entry = listing->find(name);
     const uint64_t size = entry != nullptr && entry->is_blob() ? sizes->at(entry->blob_index) : 0;
     if (size >= wire::kLargeBlobBytes && try_reserve(size)) {
       large_blobs_.push_back(entry->id);
     } else if (size > 0 && size < wire::kLargeBlobBytes) {
-      BundleLayout::Part& part = listed_parts[layout->part_indexes.at(entry->id)];
+      BlobGroupLayout::Part& part = listed_parts[layout->part_indexes.at(entry->id)];
       part.key += entry->id.get_bytes();
       part.content_bytes += size;
     }
   }
   for (const auto& [index, listed] : listed_parts) {
-    const BundleLayout::Part& whole = layout->parts[index];
-    const BundleLayout::Part& part =
+    const BlobGroupLayout::Part& whole = layout->parts[index];
+    const BlobGroupLayout::Part& part =
         has_peers_ || 2 * listed.key.size() >= whole.key.size() ? whole : listed;
     if (!try_reserve(part.content_bytes)) {
       continue;
     }
-    std::vector<RequestedBlob> blobs = bundles_.list_absent_blobs(part.key, version);
+    std::vector<RequestedBlob> blobs = groups_.list_absent_blobs(part.key, version);
     const uint64_t id_bytes = blobs.size() * git::get_hash_size(catalog_.get_algorithm());
     parts_.push_back({std::move(blobs), part.content_bytes * id_bytes / part.key.size()});
   }

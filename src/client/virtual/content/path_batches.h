@@ -2,17 +2,17 @@
 
 #include <deque>
 
-#include "client/virtual/content/bundle_cache.h"
+#include "client/virtual/content/blob_group_cache.h"
 
 namespace weir::client {
 
 // Turns a list of paths into a few requests for the blobs that the host lacks, in the order of the
-// list. A bundle comes whole if the list has half of its files, since the job has probably changed
+// list. A group comes whole if the list has half of its files, since the job has probably changed
 // since the list was made. It stops at what the host can keep. Not thread-safe.
 class PathBatches {
  public:
   // The arguments must outlive it. Paths that are no files of the mounted `root_tree` are ignored.
-  PathBatches(TreeCatalog& catalog, BundleCache& bundles, const git::ObjectId& root_tree,
+  PathBatches(TreeCatalog& catalog, BlobGroupCache& groups, const git::ObjectId& root_tree,
               const std::vector<std::string>& paths);
 
   // Returns the small blobs of one request, and none at the end.
@@ -34,7 +34,7 @@ class PathBatches {
   bool try_reserve(uint64_t byte_count);
 
   TreeCatalog& catalog_;
-  BundleCache& bundles_;
+  BlobGroupCache& groups_;
   const git::ObjectId root_tree_;
   const bool has_peers_;
   uint64_t free_bytes_;

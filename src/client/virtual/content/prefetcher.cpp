@@ -9,22 +9,22 @@
 namespace weir::client {
 namespace {
 
-// The CPU time of fetching and storing a typical bundle. A prefetch must be expected to save more
+// The CPU time of fetching and storing a typical group. A prefetch must be expected to save more
 // latency than this.
-constexpr std::chrono::microseconds kBundleCpuTime{1500};
+constexpr std::chrono::microseconds kGroupCpuTime{1500};
 // The prefetch budget that a miss adds for each second of its latency.
 constexpr double kBytesPerSecond = 5e6;
 // The least budget of a miss. Without one, a scan near the server would prefetch nothing.
 constexpr int64_t kMinBudgetBytes = 8 * kKibibyte;
 constexpr int64_t kBudgetPerUsedByte = 2;
 // A request costs this much besides its bytes.
-constexpr int64_t kBundleOverheadBytes = 16 * kKibibyte;
+constexpr int64_t kGroupOverheadBytes = 16 * kKibibyte;
 constexpr Milliseconds kMaxRoundTripTime{250};
 constexpr size_t kMaxQueuedRequests = 32;
 constexpr size_t kMaxRememberedCount = 200'000;
 
 constexpr double kHitRateWeight = 1.0 / 16;
-// A mount that has read no bundle for this long is idle, so its prefetch continues at any hit rate.
+// A mount that has read no group for this long is idle, so its prefetch continues at any hit rate.
 constexpr Milliseconds kIdleTime{500};
 constexpr Milliseconds kPausePollInterval{50};
 
@@ -39,17 +39,17 @@ constexpr size_t kMaxParallelChunkRequests = 12;  // Each holds several megabyte
 constexpr std::chrono::hours kNever{24 * 365};
 
 int64_t compute_miss_budget(Clock::duration round_trip_time) {
-  const std::chrono::duration<double> saved_time = round_trip_time - kBundleCpuTime;
+  const std::chrono::duration<double> saved_time = round_trip_time - kGroupCpuTime;
   return std::max(kMinBudgetBytes, static_cast<int64_t>(saved_time.count() * kBytesPerSecond));
 }
 
 }  // namespace
 
-Prefetcher::Prefetcher(ObjectFetcher& fetcher, TreeCatalog& catalog, BundleCache& bundles,
+Prefetcher::Prefetcher(ObjectFetcher& fetcher, TreeCatalog& catalog, BlobGroupCache& groups,
                        ReadHistory& history, bool is_enabled)
     : fetcher_(fetcher),
       catalog_(catalog),
-      bundles_(bundles),
+      groups_(groups),
       history_(history),
       is_enabled_(is_enabled),
       checkout_task_("prefetch of a checkout", kNever,
@@ -63,12 +63,12 @@ void Prefetcher::start_checkout(Checkout checkout) {
     checkout.new_trees.reset();  // The sizes for the skipped one are absent too.
   }
   root_tree_ = checkout.selection.id;
-  bundles_.start_tree(root_tree_);
+  groups_.start_tree(root_tree_);
   next_checkout_ = std::move(checkout);
   next_read_list_.reset();
   listed_paths_ = {};
   neighbour_requests_.clear();
-  used_bundles_.clear();
+  used_groups_.clear();
   history_hit_rate_ = 1;
   paths_stop_source_.request_stop();
   checkout_task_.wake();
@@ -84,16 +84,16 @@ void Prefetcher::start_read_list(std::vector<std::string> paths) {
   checkout_task_.wake();
 }
 
-void Prefetcher::record_use(const BundleUse& use) {
+void Prefetcher::record_use(const BlobGroupUse& use) {
   if (!is_enabled_ || use.trees.empty()) {
     return;
   }
   const uint64_t checksum = compute_checksum(use.key);
   const std::scoped_lock lock(mutex_);
-  if (used_bundles_.size() > kMaxRememberedCount) {
-    used_bundles_.clear();
+  if (used_groups_.size() > kMaxRememberedCount) {
+    used_groups_.clear();
   }
-  if (!used_bundles_.insert(checksum).second) {
+  if (!used_groups_.insert(checksum).second) {
     return;
   }
   last_use_time_ = Clock::now();
@@ -143,7 +143,7 @@ void Prefetcher::prefetch_checkout(const std::stop_token& stop_token) {
   }
   if (checkout && catalog_.has_surplus_sizes()) {
     catalog_.fetch_all_sizes(checkout->selection);
-    bundles_.clear_caches();
+    groups_.clear_caches();
   }
 }
 
@@ -165,7 +165,7 @@ void Prefetcher::prepare_checkout(const Checkout& checkout, const std::stop_toke
 void Prefetcher::prefetch_paths(const git::ObjectId& root_tree,
                                 const std::vector<std::string>& paths, bool is_read_list,
                                 const std::stop_token& stop_token) {
-  PathBatches batches(catalog_, bundles_, root_tree, paths);
+  PathBatches batches(catalog_, groups_, root_tree, paths);
   std::mutex batches_mutex;
   const auto take_batch = [&] {
     const std::scoped_lock lock(batches_mutex);
@@ -178,7 +178,7 @@ void Prefetcher::prefetch_paths(const git::ObjectId& root_tree,
   run_on_threads(thread_count, thread_count, [&](size_t index) {
     for (Batch batch = index == 0 ? std::move(first_batch) : take_batch(); !batch.empty();
          batch = take_batch()) {
-      bundles_.fetch_blobs(std::move(batch), stop_token);
+      groups_.fetch_blobs(std::move(batch), stop_token);
     }
   });
   // The history does not say how much of a large file was read.
@@ -196,7 +196,7 @@ bool Prefetcher::wait_until_history_useful(const std::stop_token& stop_token) {
   do {
     const std::scoped_lock lock(mutex_);
     if (Clock::now() - last_use_time_ > kIdleTime ||
-        history_hit_rate_ * estimate_miss_time() >= (1 - history_hit_rate_) * kBundleCpuTime) {
+        history_hit_rate_ * estimate_miss_time() >= (1 - history_hit_rate_) * kGroupCpuTime) {
       return !stop_token.stop_requested();
     }
   } while (sleep_unless_stopped(stop_token, kPausePollInterval));
@@ -218,27 +218,26 @@ void Prefetcher::prefetch_neighbours(const std::stop_token& stop_token) {
     std::string_view prefix = path;
     for (auto tree = trees.begin(); tree != trees.end() && budget_bytes_ > 0; ++tree) {
       prefix = get_parent_prefix(prefix);
-      collect_bundles({*tree, std::string(prefix)}, batches);
+      collect_groups({*tree, std::string(prefix)}, batches);
     }
   }
-  run_on_threads(batches.size(), choose_request_count(), [&](size_t index) {
-    bundles_.fetch_blobs(std::move(batches[index]), stop_token);
-  });
+  run_on_threads(batches.size(), choose_request_count(),
+                 [&](size_t index) { groups_.fetch_blobs(std::move(batches[index]), stop_token); });
 }
 
-bool Prefetcher::collect_bundles(const BundleDirectory& directory, std::vector<Batch>& batches) {
+bool Prefetcher::collect_groups(const BlobGroupDirectory& directory, std::vector<Batch>& batches) {
   const git::ObjectId& tree = directory.tree;
   // A directory outside the profile has no sizes, and so no layout.
-  const auto layout = complete_trees_.contains(tree) ? nullptr : bundles_.find_layout(tree);
+  const auto layout = complete_trees_.contains(tree) ? nullptr : groups_.find_layout(tree);
   if (!layout) {
     return true;
   }
-  for (const BundleLayout::Part& part : layout->parts) {
+  for (const BlobGroupLayout::Part& part : layout->parts) {
     if (budget_bytes_ <= 0) {
       return false;
     }
-    Batch batch = part.is_single_blob ? Batch() : bundles_.list_absent_blobs(part.key, directory);
-    const int64_t cost_bytes = static_cast<int64_t>(part.content_bytes) + kBundleOverheadBytes;
+    Batch batch = part.is_single_blob ? Batch() : groups_.list_absent_blobs(part.key, directory);
+    const int64_t cost_bytes = static_cast<int64_t>(part.content_bytes) + kGroupOverheadBytes;
     const std::scoped_lock lock(mutex_);
     if (!batch.empty() &&
         unused_neighbours_.emplace(compute_checksum(part.key), cost_bytes).second) {
@@ -249,7 +248,7 @@ bool Prefetcher::collect_bundles(const BundleDirectory& directory, std::vector<B
   const ListingPointer listing = catalog_.get_listing(tree);
   for (const ListedEntry& entry : listing->get_entries()) {
     if (entry.is_tree() &&
-        !collect_bundles({entry.id, directory.prefix + std::string(entry.name) + '/'}, batches)) {
+        !collect_groups({entry.id, directory.prefix + std::string(entry.name) + '/'}, batches)) {
       return false;
     }
   }

@@ -1,4 +1,4 @@
-// Downloads bundles before a mount's users ask for them, by two rules.
+// Downloads groups before a mount's users ask for them, by two rules.
 //
 // After a sync, it fetches the files of the job's read list. Without one, it fetches those that
 // were read before, in this workspace or in another with the same repository and profile, and
@@ -14,15 +14,15 @@
 
 #include <deque>
 
-#include "client/virtual/content/bundle_cache.h"
+#include "client/virtual/content/blob_group_cache.h"
 #include "client/virtual/content/read_history.h"
 #include "platform/threads.h"
 
 namespace weir::client {
 
-// A read of one blob of a bundle.
-struct BundleUse {
-  const BundleKey& key;
+// A read of one blob of a group.
+struct BlobGroupUse {
+  const BlobGroupKey& key;
   std::string_view path;
   const std::vector<git::ObjectId>& trees;  // The file's directories, from its own up to the root.
   bool was_missed = false;
@@ -33,7 +33,7 @@ struct BundleUse {
 class Prefetcher {
  public:
   // The arguments must outlive it. With `is_enabled` false, it makes no guess.
-  Prefetcher(ObjectFetcher& fetcher, TreeCatalog& catalog, BundleCache& bundles,
+  Prefetcher(ObjectFetcher& fetcher, TreeCatalog& catalog, BlobGroupCache& groups,
              ReadHistory& history, bool is_enabled);
 
   struct Checkout {
@@ -47,7 +47,7 @@ class Prefetcher {
   // Fetches `paths` of the last checkout in place of the read history, even if it is not enabled.
   void start_read_list(std::vector<std::string> paths);
 
-  void record_use(const BundleUse& use);
+  void record_use(const BlobGroupUse& use);
 
  private:
   // Asks for `budget_bytes` of content around the first of `trees`.
@@ -66,16 +66,16 @@ class Prefetcher {
   // Returns false upon `stop_token`.
   bool wait_until_history_useful(const std::stop_token& stop_token);
   void prefetch_neighbours(const std::stop_token& stop_token);
-  // Adds the absent bundles below `directory` while `budget_bytes_` lasts. Returns whether it added
+  // Adds the absent groups below `directory` while `budget_bytes_` lasts. Returns whether it added
   // all.
-  bool collect_bundles(const BundleDirectory& directory, std::vector<Batch>& batches);
+  bool collect_groups(const BlobGroupDirectory& directory, std::vector<Batch>& batches);
   // The time of a miss at an idle node. A longer one comes from load, which guesses would worsen.
   Clock::duration estimate_miss_time() const;
   size_t choose_request_count() const;
 
   ObjectFetcher& fetcher_;
   TreeCatalog& catalog_;
-  BundleCache& bundles_;
+  BlobGroupCache& groups_;
   ReadHistory& history_;
   const bool is_enabled_;
 
@@ -88,8 +88,8 @@ class Prefetcher {
   std::deque<NeighbourRequest> neighbour_requests_;
   // The content bytes of the neighbours that are not used yet, by the checksum of their keys.
   absl::flat_hash_map<uint64_t, int64_t> unused_neighbours_;
-  absl::flat_hash_set<uint64_t> used_bundles_;  // Since the last checkout, by the same checksums.
-  double history_hit_rate_ = 1;                 // A moving average of BundleUse::was_read_before.
+  absl::flat_hash_set<uint64_t> used_groups_;  // Since the last checkout, by the same checksums.
+  double history_hit_rate_ = 1;                // A moving average of BlobGroupUse::was_read_before.
   Clock::time_point last_use_time_;
 
   // These belong to `neighbour_task_`.

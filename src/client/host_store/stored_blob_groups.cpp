@@ -1,4 +1,4 @@
-#include "client/host_store/stored_bundles.h"
+#include "client/host_store/stored_blob_groups.h"
 
 #include <absl/cleanup/cleanup.h>
 
@@ -13,8 +13,8 @@ namespace weir::client {
 namespace {
 
 constexpr uint64_t kFirstLevelBucketCount = 2048;
-constexpr uint64_t kMaxBundleBytes = (1 << 24) - 1;
-constexpr size_t kMaxOpenBundleCount = 64;
+constexpr uint64_t kMaxGroupBytes = (1 << 24) - 1;
+constexpr size_t kMaxOpenGroupCount = 64;
 constexpr std::chrono::seconds kMaxOpenTime{1};
 constexpr Milliseconds kLockTimeout{100};
 constexpr Milliseconds kLockPollInterval{1};
@@ -31,35 +31,35 @@ Path get_level_name(size_t level) {
   return fmt::format("bundle-index-v1-{}", level);
 }
 
-Path get_bundle_name(uint64_t number) {
+Path get_group_name(uint64_t number) {
   return fmt::format("bundles/{:010x}", number);
 }
 
-uint64_t choose_bundle_number() {
+uint64_t choose_group_number() {
   return load_big_endian<uint64_t>(generate_random_bytes(sizeof(uint64_t)).data()) >> 24;
 }
 
 }  // namespace
 
-std::optional<Bytes> StoredBundles::read_entry(const git::ObjectId& id, size_t max_size) {
+std::optional<Bytes> StoredBlobGroups::read_entry(const git::ObjectId& id, size_t max_size) {
   const std::optional<Slot> slot = find_slot(get_tag(id));
-  const FilePointer bundle = slot ? open_bundle(slot->bundle_number) : nullptr;
-  if (!bundle) {
+  const FilePointer group = slot ? open_group(slot->group_number) : nullptr;
+  if (!group) {
     return std::nullopt;
   }
   Bytes entry(std::min<size_t>(slot->size, max_size), '\0');
   try {
-    bundle->read_at(slot->offset, entry);
+    group->read_at(slot->offset, entry);
   } catch (const Error&) {
     return std::nullopt;
   }
   return entry;
 }
 
-bool StoredBundles::add_bundle(ByteView records) {
-  const uint64_t number = choose_bundle_number();
-  if (records.size() > std::min(kMaxBundleBytes, directory_.get_options().max_bytes / 2) ||
-      !directory_.add_file(get_bundle_name(number), records)) {
+bool StoredBlobGroups::add_group(ByteView records) {
+  const uint64_t number = choose_group_number();
+  if (records.size() > std::min(kMaxGroupBytes, directory_.get_options().max_bytes / 2) ||
+      !directory_.add_file(get_group_name(number), records)) {
     return false;
   }
   // A lock belongs to the open file, so each call has its own.
@@ -87,18 +87,18 @@ bool StoredBundles::add_bundle(ByteView records) {
   return true;
 }
 
-void StoredBundles::close_files() {
+void StoredBlobGroups::close_files() {
   const std::scoped_lock lock(mutex_);
   close_time_ = {};
   close_old_files();
 }
 
-StoredBundles::FilePointer StoredBundles::open_file(const Path& name, OpenMode mode) const {
+StoredBlobGroups::FilePointer StoredBlobGroups::open_file(const Path& name, OpenMode mode) const {
   std::optional<File> file = directory_.try_open_file(name, mode);
   return file ? std::make_shared<const File>(std::move(*file)) : nullptr;
 }
 
-StoredBundles::FilePointer StoredBundles::open_level(size_t level) {
+StoredBlobGroups::FilePointer StoredBlobGroups::open_level(size_t level) {
   const std::scoped_lock lock(mutex_);
   close_old_files();
   FilePointer& file = levels_.at(level);
@@ -108,28 +108,29 @@ StoredBundles::FilePointer StoredBundles::open_level(size_t level) {
   return file;
 }
 
-StoredBundles::FilePointer StoredBundles::open_bundle(uint64_t number) {
+StoredBlobGroups::FilePointer StoredBlobGroups::open_group(uint64_t number) {
   const std::scoped_lock lock(mutex_);
-  if (bundles_.size() >= kMaxOpenBundleCount) {
-    bundles_.clear();
+  if (groups_.size() >= kMaxOpenGroupCount) {
+    groups_.clear();
   }
-  FilePointer& file = bundles_[number];
+  FilePointer& file = groups_[number];
   if (!file) {
-    file = open_file(get_bundle_name(number), OpenMode::read);
+    file = open_file(get_group_name(number), OpenMode::read);
   }
   return file;
 }
 
-void StoredBundles::close_old_files() {
+void StoredBlobGroups::close_old_files() {
   if (Clock::now() >= close_time_) {
     levels_ = {};
-    bundles_.clear();
+    groups_.clear();
     close_time_ = get_deadline_after(kMaxOpenTime);
   }
 }
 
 // The file is sparse, and what lies past its end is empty too.
-StoredBundles::Bucket StoredBundles::read_bucket(const File* file, size_t level, uint64_t tag) {
+StoredBlobGroups::Bucket StoredBlobGroups::read_bucket(const File* file, size_t level,
+                                                       uint64_t tag) {
   Bucket bucket{};
   const MutableByteView bytes(reinterpret_cast<char*>(bucket.data()), sizeof(bucket));
   try {
@@ -141,7 +142,7 @@ StoredBundles::Bucket StoredBundles::read_bucket(const File* file, size_t level,
   }
 }
 
-std::optional<StoredBundles::Slot> StoredBundles::find_slot(uint64_t tag) {
+std::optional<StoredBlobGroups::Slot> StoredBlobGroups::find_slot(uint64_t tag) {
   for (size_t level = 0; level < kLevelCount; ++level) {
     for (const Slot& slot : read_bucket(open_level(level).get(), level, tag)) {
       if (slot.size == 0) {
@@ -155,16 +156,16 @@ std::optional<StoredBundles::Slot> StoredBundles::find_slot(uint64_t tag) {
   return std::nullopt;
 }
 
-// Eviction does not update the table. The slot of an evicted bundle is freed when its bucket
+// Eviction does not update the table. The slot of an evicted group is freed when its bucket
 // overflows.
-void StoredBundles::insert_slot(Levels& levels, Slot slot) const {
+void StoredBlobGroups::insert_slot(Levels& levels, Slot slot) const {
   for (size_t level = 0; level < kLevelCount; ++level) {
     FilePointer& file = levels.at(level);
     if (!file) {
       file = open_file(get_level_name(level), OpenMode::read_write_or_create);
     }
     if (!file) {
-      throw Error(ErrorCode::io_failure, "cannot open level {} of the bundle index", level);
+      throw Error(ErrorCode::io_failure, "cannot open level {} of the group index", level);
     }
     const uint64_t tag = slot.tag;
     Bucket bucket = read_bucket(file.get(), level, tag);
@@ -177,7 +178,7 @@ void StoredBundles::insert_slot(Levels& levels, Slot slot) const {
     file->write_at(get_bucket_index(level, tag) * sizeof(Bucket),
                    {reinterpret_cast<const char*>(bucket.data()), sizeof(bucket)});
     if (slot.size == 0 || slot.tag == tag ||
-        !directory_.has_file(get_bundle_name(slot.bundle_number))) {
+        !directory_.has_file(get_group_name(slot.group_number))) {
       return;
     }
   }

@@ -1,4 +1,4 @@
-#include "client/virtual/content/bundle_cache.h"
+#include "client/virtual/content/blob_group_cache.h"
 
 #include <absl/cleanup/cleanup.h>
 
@@ -11,8 +11,8 @@ namespace {
 
 // Every client must split directories at the same entries, or hosts share nothing.
 constexpr uint64_t kMaxJoinedBlobBytes = 128 * kKibibyte;
-constexpr uint64_t kMaxBundleBytes = kMebibyte;
-constexpr size_t kMaxBundleBlobs = 256;
+constexpr uint64_t kMaxGroupBytes = kMebibyte;
+constexpr size_t kMaxGroupBlobs = 256;
 
 constexpr uint64_t kLayoutCacheBytes = 16 * kMebibyte;
 constexpr uint64_t kBytesPerLayoutEntry = 128;
@@ -27,8 +27,8 @@ void remember_key(absl::flat_hash_set<uint64_t>& checksums, uint64_t checksum) {
 
 }  // namespace
 
-BundleCache::BundleCache(const ObjectStore& objects, ObjectFetcher& fetcher, TreeCatalog& catalog,
-                         const ReadHistory& history, bool joins_blobs)
+BlobGroupCache::BlobGroupCache(const ObjectStore& objects, ObjectFetcher& fetcher,
+                               TreeCatalog& catalog, const ReadHistory& history, bool joins_blobs)
     : fetcher_(fetcher),
       catalog_(catalog),
       history_(history),
@@ -36,9 +36,9 @@ BundleCache::BundleCache(const ObjectStore& objects, ObjectFetcher& fetcher, Tre
       blobs_(std::make_unique<BlobCache>(objects, fetcher.get_context().host_store.get())),
       layouts_(kLayoutCacheBytes, /*shard_count=*/1) {}
 
-BundleCache::~BundleCache() = default;
+BlobGroupCache::~BlobGroupCache() = default;
 
-std::shared_ptr<const BundleLayout> BundleCache::find_layout(const git::ObjectId& tree) {
+std::shared_ptr<const BlobGroupLayout> BlobGroupCache::find_layout(const git::ObjectId& tree) {
   if (auto cached = layouts_.find(tree)) {
     return cached;
   }
@@ -46,7 +46,7 @@ std::shared_ptr<const BundleLayout> BundleCache::find_layout(const git::ObjectId
   if (!sizes) {
     return nullptr;
   }
-  const auto layout = std::make_shared<BundleLayout>();
+  const auto layout = std::make_shared<BlobGroupLayout>();
   std::optional<uint32_t> open_index;
   const ListingPointer listing = catalog_.get_listing(tree);
   for (const ListedEntry& entry : listing->get_entries()) {
@@ -59,13 +59,13 @@ std::shared_ptr<const BundleLayout> BundleCache::find_layout(const git::ObjectId
       layout->parts.push_back({.is_single_blob = is_single});
     }
     const uint32_t index = is_single || !open_index ? layout->parts.size() - 1 : *open_index;
-    BundleLayout::Part& part = layout->parts[index];
+    BlobGroupLayout::Part& part = layout->parts[index];
     part.key += entry.id.get_bytes();
     part.content_bytes += size;
     layout->part_indexes.emplace(entry.id, index);
     if (!is_single) {
-      const bool is_full = part.content_bytes >= kMaxBundleBytes ||
-                           part.key.size() == kMaxBundleBlobs * entry.id.get_bytes().size();
+      const bool is_full = part.content_bytes >= kMaxGroupBytes ||
+                           part.key.size() == kMaxGroupBlobs * entry.id.get_bytes().size();
       open_index = is_full ? std::nullopt : std::optional(index);
     }
   }
@@ -74,25 +74,25 @@ std::shared_ptr<const BundleLayout> BundleCache::find_layout(const git::ObjectId
   return layout;
 }
 
-BundleKey BundleCache::find_key(const git::ObjectId& tree, const git::ObjectId& blob) {
+BlobGroupKey BlobGroupCache::find_key(const git::ObjectId& tree, const git::ObjectId& blob) {
   if (const auto layout = find_layout(tree)) {
     if (const auto index = layout->part_indexes.find(blob); index != layout->part_indexes.end()) {
       return layout->parts[index->second].key;
     }
   }
-  return BundleKey(blob.get_bytes());
+  return BlobGroupKey(blob.get_bytes());
 }
 
-std::optional<Bytes> BundleCache::try_read_blob(const git::ObjectId& id) {
+std::optional<Bytes> BlobGroupCache::try_read_blob(const git::ObjectId& id) {
   std::optional<BlobCache::Blob> blob = blobs_->try_read(id);
   return blob ? std::optional(std::move(blob->content)) : std::nullopt;
 }
 
-LoadedBlob BundleCache::load_blob(const git::ObjectId& id, const BundleKey& key,
-                                  const BundleDirectory& directory) {
+LoadedBlob BlobGroupCache::load_blob(const git::ObjectId& id, const BlobGroupKey& key,
+                                     const BlobGroupDirectory& directory) {
   const uint64_t checksum = compute_checksum(key);
   const Clock::time_point start_time = Clock::now();
-  // Also after a failure, which may concern only another blob of the bundle.
+  // Also after a failure, which may concern only another blob of the group.
   absl::Cleanup remember_miss = [&] {
     const std::scoped_lock miss_lock(mutex_);
     remember_key(missed_keys_, checksum);
@@ -115,7 +115,7 @@ LoadedBlob BundleCache::load_blob(const git::ObjectId& id, const BundleKey& key,
       std::vector<RequestedBlob> blobs = plan_request(key, directory);
       loaded.was_missed = !blobs.empty() && blobs_->fetch(context, std::move(blobs));
     } catch (const Error& error) {
-      // A node that cannot read one blob refuses the whole bundle, as in an outage.
+      // A node that cannot read one blob refuses the whole group, as in an outage.
       if (key == id.get_bytes() || !is_outage(error.get_code())) {
         throw;
       }
@@ -132,7 +132,7 @@ LoadedBlob BundleCache::load_blob(const git::ObjectId& id, const BundleKey& key,
   return loaded;
 }
 
-void BundleCache::start_tree(const git::ObjectId& root_tree) {
+void BlobGroupCache::start_tree(const git::ObjectId& root_tree) {
   const std::scoped_lock lock(mutex_);
   missed_keys_.clear();
   if (root_tree != root_tree_) {
@@ -140,14 +140,14 @@ void BundleCache::start_tree(const git::ObjectId& root_tree) {
   }
 }
 
-void BundleCache::clear_caches() {
+void BlobGroupCache::clear_caches() {
   layouts_.clear();
   const std::scoped_lock lock(mutex_);
   complete_keys_ = KeySet();
 }
 
-std::vector<RequestedBlob> BundleCache::list_absent_blobs(const BundleKey& key,
-                                                          const BundleDirectory& directory) {
+std::vector<RequestedBlob> BlobGroupCache::list_absent_blobs(const BlobGroupKey& key,
+                                                             const BlobGroupDirectory& directory) {
   const uint64_t checksum = compute_checksum(key);
   std::unique_lock lock(mutex_);
   if (complete_keys_.contains(checksum) || missed_keys_.contains(checksum)) {
@@ -162,25 +162,26 @@ std::vector<RequestedBlob> BundleCache::list_absent_blobs(const BundleKey& key,
   return blobs;
 }
 
-bool BundleCache::fetch_blobs(std::vector<RequestedBlob> blobs, const std::stop_token& stop_token) {
+bool BlobGroupCache::fetch_blobs(std::vector<RequestedBlob> blobs,
+                                 const std::stop_token& stop_token) {
   FetchContext context = fetcher_.get_context().with_stop_token(stop_token);
   return !blobs.empty() && blobs_->fetch(context, std::move(blobs));
 }
 
-uint64_t BundleCache::get_capacity_bytes() const {
+uint64_t BlobGroupCache::get_capacity_bytes() const {
   return blobs_->get_capacity_bytes();
 }
 
-void BundleCache::refresh_packs() {
+void BlobGroupCache::refresh_packs() {
   blobs_->refresh_packs();
 }
 
-bool BundleCache::has_peers() const {
+bool BlobGroupCache::has_peers() const {
   return fetcher_.get_context().find_tracker_affinity().has_value();
 }
 
-std::vector<RequestedBlob> BundleCache::plan_request(const BundleKey& key,
-                                                     const BundleDirectory& directory) {
+std::vector<RequestedBlob> BlobGroupCache::plan_request(const BlobGroupKey& key,
+                                                        const BlobGroupDirectory& directory) {
   std::vector<RequestedBlob> blobs;
   for (const git::ObjectId& id : wire::split_ids(catalog_.get_algorithm(), key)) {
     blobs.push_back({id});
@@ -194,8 +195,8 @@ std::vector<RequestedBlob> BundleCache::plan_request(const BundleKey& key,
 }
 
 // The version that was last read may be many syncs old, or another workspace's.
-void BundleCache::choose_bases(std::vector<RequestedBlob>& blobs,
-                               const BundleDirectory& directory) {
+void BlobGroupCache::choose_bases(std::vector<RequestedBlob>& blobs,
+                                  const BlobGroupDirectory& directory) {
   absl::flat_hash_map<git::ObjectId, RequestedBlob*> blobs_by_id;
   for (RequestedBlob& blob : blobs) {
     blobs_by_id.emplace(blob.id, &blob);
@@ -220,7 +221,7 @@ void BundleCache::choose_bases(std::vector<RequestedBlob>& blobs,
   }
 }
 
-ListingPointer BundleCache::find_previous_listing(std::string_view prefix) {
+ListingPointer BlobGroupCache::find_previous_listing(std::string_view prefix) {
   std::unique_lock lock(mutex_);
   const git::ObjectId root_tree = previous_root_tree_;
   lock.unlock();

@@ -1,6 +1,6 @@
 // The small blobs that mounts have downloaded, found by id.
 //
-// A bundle is one response of records, kept as it came: no pack, no fsync, and no work for blobs
+// A group is one response of records, kept as it came: no pack, no fsync, and no work for blobs
 // that nobody reads. One hash table on disk maps ids to entries. It has no checksum, and readers
 // take no lock: a lost or wrong slot is a miss, because the reader hashes what it gets.
 
@@ -20,17 +20,17 @@ namespace weir::client {
 
 // It keeps recently used files open for a second, so it notices their eviction or replacement that
 // late. Thread-safe; any number of these objects and of processes may work at once.
-class StoredBundles {
+class StoredBlobGroups {
  public:
   // `directory` must outlive this object.
-  explicit StoredBundles(StoreDirectory& directory) : directory_(directory) {}
+  explicit StoredBlobGroups(StoreDirectory& directory) : directory_(directory) {}
 
   bool is_empty() { return open_level(0) == nullptr; }
   // Returns the first `max_size` bytes of the blob's unverified pack entry, which is a whole blob
   // or a REF_DELTA.
   std::optional<Bytes> read_entry(const git::ObjectId& id, size_t max_size = SIZE_MAX);
   // `records` is a well-formed message of wire/records.h. Returns false if it was not stored.
-  bool add_bundle(ByteView records);
+  bool add_group(ByteView records);
   void close_files();
 
  private:
@@ -43,7 +43,7 @@ class StoredBundles {
   struct Slot {
     uint64_t tag : 40;  // The first bits of the id.
     uint64_t size : 24;
-    uint64_t bundle_number : 40;
+    uint64_t group_number : 40;
     uint64_t offset : 24;
   };
   using Bucket = std::array<Slot, kSlotsPerBucket>;  // Newest first.
@@ -54,7 +54,7 @@ class StoredBundles {
   // These return null after any failure.
   FilePointer open_file(const Path& name, OpenMode mode) const;
   FilePointer open_level(size_t level);
-  FilePointer open_bundle(uint64_t number);
+  FilePointer open_group(uint64_t number);
   // Needs `mutex_`.
   void close_old_files();
 
@@ -67,7 +67,7 @@ class StoredBundles {
   std::mutex mutex_;
   Deadline close_time_;
   Levels levels_;
-  absl::flat_hash_map<uint64_t, FilePointer> bundles_;  // By number.
+  absl::flat_hash_map<uint64_t, FilePointer> groups_;  // By number.
 };
 
 }  // namespace weir::client
