@@ -157,9 +157,9 @@ def test_the_loss_of_a_builder_costs_only_time(start_cluster, source, fault):
 
 
 def test_a_small_store_stays_within_its_bound(start_cluster, source):
-    client = publish(source, start_cluster(voters=1, settings=["cache.bundle_disk=5MiB"]))[0]
+    client = publish(source, start_cluster(voters=1, settings=["cache.bundle_disk=12MiB"]))[0]
     client.check_move(None, "old")
-    assert 0 < sum(path.stat().st_size for path in list_piece_files(client.node)) <= 5 << 20
+    assert 0 < sum(path.stat().st_size for path in list_piece_files(client.node)) <= 12 << 20
 
 
 def test_stored_pieces_need_no_memory_cache(start_cluster, source):

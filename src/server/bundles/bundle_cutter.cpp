@@ -81,10 +81,7 @@ class BundleCutter {
   }
 
   // Returns the totals of `blob`, with no parts.
-  OpenPiece count_blob(ChangedBlob blob) {
-    if (!allows_deltas_) {
-      blob.base_id = git::ObjectId(blob.id.get_algorithm());
-    }
+  OpenPiece count_blob(const ChangedBlob& blob) {
     totals_ += ChangeTotals::for_blob(blob);
     OpenPiece totals{.cost_bytes = estimate_piece_cost(blob)};
     if (blob.size <= wire::kMaxBundledBlobBytes) {

@@ -9,9 +9,9 @@ namespace {
 
 // Bounds the number of blobs in a piece.
 constexpr uint64_t kCostPerBlobBytes = 512;
-// Most deltas are far smaller than this part of their blob. Those of rewritten files are not, and
-// make a piece this many times its cost.
-constexpr uint64_t kDeltaCostDivisor = 4;
+// Text compresses to about this part of its size, and its deltas to less. New or rewritten art does
+// not, and makes a piece this many times its cost.
+constexpr uint64_t kContentCostDivisor = 4;
 
 bool is_excluded(const ChangedBlob& blob) {
   return blob.size > wire::kMaxBundledBlobBytes;
@@ -32,8 +32,7 @@ ChangedBlob find_single_blob(const storage::ObjectReader& reader,
 }  // namespace
 
 uint64_t estimate_piece_cost(const ChangedBlob& blob) {
-  const uint64_t divisor = blob.base_id.is_zero() ? 1 : kDeltaCostDivisor;
-  return kCostPerBlobBytes + (is_excluded(blob) ? 0 : blob.size / divisor);
+  return kCostPerBlobBytes + (is_excluded(blob) ? 0 : blob.size / kContentCostDivisor);
 }
 
 Bytes PieceKey::encode() const {

@@ -113,7 +113,7 @@ TEST_F(BundleCutterTest, AProfileOfScatteredDirectoriesIsCutAtTheLimitOfAKey) {
 
 TEST_F(BundleCutterTest, ProfilesAndTargetsShareThePiecesOfALargeDirectory) {
   ObjectFixture::Files files = {{"readme", "1"}};
-  for (int index = 0; index < 90; ++index) {
+  for (int index = 0; index < 330; ++index) {
     files[fmt::format("area{}/{}", index % 3, index)] = fmt::format("{:100000}", index);
   }
   const wire::BundlePlan whole = check_bundle({}, files);
@@ -127,7 +127,7 @@ TEST_F(BundleCutterTest, ProfilesAndTargetsShareThePiecesOfALargeDirectory) {
 
 TEST_F(BundleCutterTest, AKeyForMoreThanOnePieceIsRefused) {
   ObjectFixture::Files files;
-  for (int index = 0; index < 20; ++index) {
+  for (int index = 0; index < 70; ++index) {
     files[std::to_string(index)] = Bytes(wire::kMaxBundledBlobBytes, static_cast<char>(index));
   }
   EXPECT_EQ(check_bundle({}, files).pieces.size(), 3);
