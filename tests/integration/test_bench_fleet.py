@@ -38,6 +38,7 @@ def test_the_floor_relays_the_merge_to_agents_with_different_bases(tmp_path):
     # The history has renames and deletions, and the large file has several segments.
     source = "--generator=--preset small --large-file 1MiB"
     options = ["--against=floor", "--agents=7", "--stripes=2", "--force", "--copy-clones"]
+    options += ["--agent-workspaces", "--site=127.0.0.0/8"]
     samples, log = run_fleet(tmp_path, *options, source=source)
 
     outcomes = [(sample["side"], sample["agents"], sample["failures"]) for sample in samples]
