@@ -12,17 +12,22 @@ from commands.fleet.usage import interpolate_usage
 from harness.programs import Programs
 from support.programs import PROJECT_ROOT, run_command
 
-# In a network namespace of its own, fixed ports are free.
-FLEET_COMMAND = ["unshare", "-r", "--net", "sh", "-c", 'ip link set lo up && "$@"', "-"]
-FLEET_COMMAND += [str(PROJECT_ROOT / "bench" / "run"), "fleet", "--git=git"]
+
+def make_fleet_command(tmp_path):
+    """In a network namespace of its own, fixed ports are free. On a file system of its own, a
+    flush does not wait for the writes of other tests."""
+    script = 'ip link set lo up && mkdir -p "$0" && mount -t tmpfs tmpfs "$0" && exec "$@"'
+    command = ["unshare", "--map-root-user", "--net", "--mount", "sh", "-c", script]
+    command += [tmp_path / "work", PROJECT_ROOT / "bench" / "run", "fleet", "--git=git"]
+    return [*command, "--work-dir", tmp_path / "work"]
 
 
 def run_fleet(tmp_path, *options, source="--generator=--preset small", plan_options=()):
-    command = [*FLEET_COMMAND, "--plan", tmp_path / "plan"]
+    command = [*make_fleet_command(tmp_path), "--plan", tmp_path / "plan"]
     run_command([*command, "plan", "--servers=127.0.0.1:7443", source, *plan_options])
 
     command += ["local", "--runs=1", "--load-seconds=1", "--topic-seconds=1", *options]
-    result = run_command([*command, "--work-dir", tmp_path / "work", "--output", tmp_path / "out"])
+    result = run_command([*command, "--output", tmp_path / "out"])
     return [json.loads(line) for line in result.stdout.splitlines()], result.stderr
 
 
@@ -57,8 +62,8 @@ def test_one_agent_is_measured_beside_the_floor(git, tmp_path):
     source.run("rm", "old/file")
     source.commit_files({"shrinks": "a" * 300_000, "grows": "b" * 600_000, "empty": "", "a/b": ""})
 
-    options = [f"--source={source.path}", "--runs=1", "--work-dir", tmp_path / "work"]
-    result = run_command([*FLEET_COMMAND, "one-agent", *options])
+    options = [f"--source={source.path}", "--runs=1"]
+    result = run_command([*make_fleet_command(tmp_path), "one-agent", *options])
 
     samples = [json.loads(line) for line in result.stdout.splitlines()]
     assert [(s["side"], s["failures"]) for s in samples] == [("weir", 0), ("floor", 0)], result

@@ -61,13 +61,13 @@ class AgentMachine(Machine):
             seed = Agent(self, len(agents)).create_seed()
             run_on_agents(lambda agent: agent.clone(agent.base, seed), agents)
         run_on_agents(Agent.run_earlier_job, agents if self.scenario.earlier_job else [])
-        os.sync()
+        self.flush_file_system()
 
     def run_advance(self) -> None:
         """Moves the workspaces of the last storm to their bases before this one's merge."""
         self.wait_for_branch(self.index, self.plan.bases[0], RETRY_INTERVAL_SECONDS)
         run_on_agents(lambda agent: agent.sync(agent.base), self.create_agents())
-        os.sync()
+        self.flush_file_system()
 
     def stop_idle_daemons(self, agents: list[Agent]) -> list[Agent]:
         """A daemon that served the clones would have ended before a real storm. A faulty
@@ -108,7 +108,7 @@ class AgentMachine(Machine):
                 agent.read_list = self.directory / f"{index}.reads"
                 earlier_agent.record_read_list(agent.read_list)
         self.run_stop()
-        os.sync()
+        self.flush_file_system()
         for agent in agents if self.scenario.read_percent else []:
             agent.plan_job()
         # The machines need different times to get here. Without a count they start at a round time.

@@ -169,7 +169,7 @@ class FloorAgentMachine(AgentMachine, SourceMachine):
             agent.programs.run("find", agent.workspace, "-empty")
 
         run_on_agents(advance_agent, self.create_floor_agents())
-        os.sync()
+        self.flush_file_system()
 
     def wait_for_other_agents(self, stage: str, deadline: float) -> None:
         self.exchange(None)

@@ -55,6 +55,10 @@ class Machine:
         """Only the agents clone."""
         return None
 
+    def flush_file_system(self) -> None:
+        """Keeps the writes of the preparation out of the timed part."""
+        Programs(self.git).run("sync", "--file-system", self.directory)
+
     def get_url(self, server_index: int) -> str:
         return f"https://{self.plan.servers[server_index]}/{REPOSITORY_NAME}.git"
 
