@@ -92,6 +92,30 @@ def test_altered_bases_are_replaced_before_any_file_changes(origin, cluster):
     origin.check_workspace(workspace, "main")
 
 
+def test_workspaces_without_a_second_copy_share_one_download(origin, tmp_path):
+    generator = random.Random(3)
+    commits = [
+        origin.commit(
+            {f"{i % 7}/{i}": generator.randbytes(20_000) for i in range(200)}
+            | {"large": generator.randbytes(9 << 20)}
+        )
+        for _ in range(2)
+    ]
+    env = WITHOUT_BLOBS | {"XDG_CACHE_HOME": str(tmp_path / "cache")}
+    workspaces = [origin.clone("--revision", commits[0], name=name, env=env) for name in "abc"]
+
+    def sync(workspace):
+        result = workspace.get_json("sync", "main", env=env)
+        assert read_working_tree(workspace.path) == origin.read_git_checkout("main")
+        return result["transfer"]["received_bytes"]
+
+    assert sync(workspaces[0]) > 13_000_000
+    assert sync(workspaces[1]) < 1_000_000
+    for piece in (tmp_path / "cache").glob("**/sync-pieces/*"):
+        piece.write_bytes(piece.read_bytes()[:-100] + bytes(100))
+    assert sync(workspaces[2]) > 12_000_000
+
+
 def test_large_and_repeated_blobs_without_a_second_copy(origin):
     large, text = random.Random(1).randbytes(9 << 20), b"line\n" * (2 << 20)
     files = {".gitattributes": "*.txt eol=crlf\n", "a.txt": text, "b": large, "c": large}

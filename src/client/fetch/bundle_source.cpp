@@ -90,15 +90,22 @@ void receive_inlined_piece(BlobTransfer& transfer, ByteView records,
   }
 }
 
+// A transfer that stages needs one copy anyway, and one with a store shares its packs.
+bool stores_pieces(const BlobTransfer& transfer) {
+  return transfer.is_staging() ||
+         (transfer.get_store() == nullptr && transfer.get_context().keeps_copies());
+}
+
 void download_piece(BlobTransfer& transfer, FetchContext& context, const RemoteRequest& request,
                     BlobTransfer::Buffers& buffers) {
   bool is_receiving = false;
   try {
-    context.download(request, /*is_shared=*/true, buffers.message, [&](ByteView message) {
-      is_receiving = true;
-      transfer.receive_piece(message, buffers, {.is_chained = true});
-      is_receiving = false;
-    });
+    context.download_piece(
+        request, stores_pieces(transfer), buffers.message, [&](const PieceView& piece) {
+          is_receiving = true;
+          transfer.receive_piece(piece.content, buffers, {.is_chained = true, .file = piece.file});
+          is_receiving = false;
+        });
   } catch (const Error& error) {
     // A piece whose objects have expired or are unreadable leaves its blobs pending.
     if (is_receiving || !is_absence(error)) {
