@@ -21,7 +21,7 @@ A chain is composed into one delta (`compose_deltas`), so no intermediate versio
 
 ## Measurements
 One agent on two cores, one voter on loopback without TLS, `sync --force --clean` at depth 1, checkout slices. `full` is the preset: 40,000 files, 96.5 MB received. "Art" is the preset `art` with 12,000 files: 10,800 files, 263.5 MB received, 15 files of 8 MiB or more.
-The machine's load was 50 to 300 on 32 cores, and the CPU time of one program varied by a third and more, so differences of less than that are not shown by these runs. Runs under a profiler are left out. Each row includes the rows above it.
+The machine's load was 50 to 300 on 32 cores, and the CPU time of one program varied by a third and more, so differences of less than that are not shown by these runs. Runs under a profiler are left out. Each row includes the rows above it. The mapping of stored pieces of bundles came later, and has no measurement of its own.
 
 | Without a second copy | `full`: CPU-s | Resident MB | Written MB | Art: CPU-s | Resident MB | Written MB |
 |---|---|---|---|---|---|---|
@@ -62,6 +62,13 @@ The whole sync of `full`, alternately, on ext4 on a loop device in memory, since
 | Cached: without and with it | 1.76; 1.37 | 3.62; 3.33 |
 
 That device has almost no latency, so a real disk should gain more wall time. It was not measured on one.
+
+## On real machines
+One storm of `full` on two VMs with 15 agents each, with a site and `--agent`, before bundles and before the hint: 70 s, 8.5 CPU-seconds and 186 MB resident for each agent, against the floor's 32 s and 3.4.
+Opening and reading the uncached old files had a quarter of the samples.
+
+That run also showed a fault of the new sources: most agents downloaded the merge twice. By reading, the source of slices decided before its plan not to use other hosts, the node's advice to use them came with the plan's response,
+and the slices were then prefetched from hosts and also requested from the nodes. The source of bundles, which has replaced it, always asks the hosts first.
 
 ## What stands between this and the floor
 The target was 1.5 times the floor's CPU time, and it is missed: `fleet one-agent` measured 2.88 CPU-seconds against 1.26 in one run. In a profile of `full`, the work that the floor also does has 56% of the samples, which would be 1.8 times. The rest:
