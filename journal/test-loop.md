@@ -30,7 +30,7 @@ and virtual ones that were unmounted or lost their daemon, with a pending and a 
 |---|---|
 | Rolling upgrade, downgrade, unlocking push, restore into a mixed cluster, live mounts, and three cases that rehearse an upgrade | With 0.5.0 |
 | Data, backups, workspaces, journals, linked outputs, the chunk migration, stored merges, pruning with no history id | On archives, in `test_release_data.py` |
-| Three cases whose trigger is data of 0.2.0 or 0.3.0 | Their first half is recorded by `load_release_data` |
+| Three cases whose trigger is data of 0.2.0 or 0.3.0 | Their first half is recorded by `load_release_data`. One still reports its bug on 0.4.0, and that release has the fixes of the other two |
 | `refused-submit-of-old-client-aborts-restore` | `refused-push-aborts-restore`: the same known issue, by its other trigger |
 | `restore-of-higher-level-into-mixed-cluster` | Retired: `test_a_backup_of_a_higher_level_is_restored_only_after_the_upgrade` has the same steps |
 | A mount process of 0.2.0 to 0.4.0 under a new command; their clients against new nodes | Retired: those programs need not run any more |
@@ -69,7 +69,7 @@ pytest runs everything, with a scheduler for pytest-xdist. Each GoogleTest test 
 **Plain longest-first failed.** The longest tests are the fault runs, so six started together on four cores. Each used up to 460 CPU seconds, everything else starved, and two could not
 even push their set-up. So the fault runs form chains, on a quarter of the general workers.
 
-**The cases hardly compute.** All 454 took 6,770 s of workers' time and 2,320 CPU seconds: a third of a core each. On six workers and four shared cores, none failed for load.
+**The cases hardly compute.** All 454 took 6,770 s of workers' time and 2,320 CPU seconds: a third of a core each. On six workers and four shared cores, none failed for load. At a load average over 400, `daily-restarts-prevent-garbage-collection` does.
 
 | Workers on 32 cores | Time that the cases need | Integration tests at once |
 |---|---|---|
@@ -80,12 +80,15 @@ even push their set-up. So the fault runs form chains, on a quarter of the gener
 Those times are the sum divided by the workers, and were not measured. Short tests of one file form batches of 30 s, since a strict order would start a module's object store for each of its tests.
 A test with no record counts as 6 s and starts before the short batches, since it may be long.
 
+**Mounts leak between tests.** A case's new mount namespace copies the mounts of the integration tests that run at that moment, and keeps their file systems in use after they are unmounted. The phases had hidden that.
+It was found by reading, not by a failure. Each worker now makes a namespace before the first test, and the cases copy that one.
+
 ## One case library
 
 The ten libraries had 1,408 lines, and 19 scripts had their own copies. The one has about 680. One wrapper creates the namespaces, whose end also ends every process and mount, so the traps and their sleeps are gone.
 Git's settings differed by directory, and may be part of a trigger, so each script now states those that it had.
 
-All 63 scripts of known issues but one race still show their bugs. 173 of the others, among them each one that was edited by hand, were run on releases 0.3.0 and 0.4.0. 129 report their bug on one of those.
+All 63 scripts of known issues but one race still show their bugs. 173 of the others, among them the 19 and those with new conditions, were run on releases 0.3.0 and 0.4.0. 129 report their bug on one of those.
 The other 44 report it on neither, and no more did their old versions; those bugs probably existed only between releases, so their detection is unconfirmed. No script lost a detection.
 One script failed its set-up after the change, since it and another had relied on `$HOME` being the working directory.
 

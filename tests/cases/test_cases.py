@@ -52,10 +52,9 @@ def make_environment(script):
 
 
 @pytest.mark.parametrize("script", [make_parameter(script) for script in SCRIPTS])
-def test_case(script):
+def test_case(namespace_command, script):
     result = subprocess.run(
-        [CASE_DIRECTORY / "run", script],
-        cwd=PROJECT_ROOT,
+        [*namespace_command, CASE_DIRECTORY / "run", script],
         env=make_environment(script),
         stdin=subprocess.DEVNULL,
         stdout=subprocess.PIPE,
