@@ -14,7 +14,8 @@ find_package(TBB REQUIRED)
 find_package(tomlplusplus REQUIRED)
 find_package(ZLIB REQUIRED)
 
-foreach(package cjose fuse3 libcurl libdeflate libgit2 libisal libutf8proc libzstd rocksdb)
+foreach(package cjose fuse3 libarchive libcurl libdeflate libgit2 libisal libutf8proc libzstd
+                rocksdb)
   pkg_check_modules(${package} REQUIRED IMPORTED_TARGET ${package})
 endforeach()
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)

@@ -49,18 +49,25 @@ std::string_view find_message(ByteView remaining) {
 
 }  // namespace
 
-int64_t Commit::get_commit_time() const {
-  const size_t email_end = committer.rfind('>');
+Person parse_person(std::string_view value) {
+  const size_t email_start = value.find('<');
+  const size_t email_end = value.rfind('>');
+  Person person{.name = value.substr(0, email_start)};
+  person.name = person.name.substr(0, person.name.find_last_not_of(' ') + 1);
   if (email_end == std::string_view::npos) {
-    return 0;
+    return person;
   }
-  const size_t time_start = committer.find_first_not_of(" \t", email_end + 1);
-  if (time_start == std::string_view::npos) {
-    return 0;
+  if (email_start < email_end) {
+    person.email = value.substr(email_start + 1, email_end - email_start - 1);
   }
-  int64_t seconds = 0;
-  std::from_chars(committer.begin() + time_start, committer.end(), seconds);
-  return std::max<int64_t>(seconds, 0);
+  const size_t time_start = std::min(value.find_first_not_of(" \t", email_end + 1), value.size());
+  std::from_chars(value.data() + time_start, value.data() + value.size(), person.unix_time);
+  person.unix_time = std::max<int64_t>(person.unix_time, 0);
+  return person;
+}
+
+int64_t Commit::get_commit_time() const {
+  return parse_person(committer).unix_time;
 }
 
 Commit parse_commit(HashAlgorithm algorithm, ByteView content) {

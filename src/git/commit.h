@@ -8,6 +8,15 @@
 
 namespace weir::git {
 
+struct Person {
+  std::string_view name;
+  std::string_view email;
+  int64_t unix_time = 0;
+};
+
+// Parses "Name <email> SECONDS ZONE". A part that is malformed stays empty or 0.
+Person parse_person(std::string_view value);
+
 struct Commit {
   ObjectId tree;
   absl::InlinedVector<ObjectId, 2> parents;

@@ -7,6 +7,7 @@
 #include "git/object_walk.h"
 #include "git/tree_diff.h"
 #include "graph/query/blob_origins.h"
+#include "storage/stored_objects.h"
 
 namespace weir::graph {
 namespace {
@@ -27,20 +28,6 @@ bool is_art(const storage::ObjectInfo& info) {
   return info.stored_size > kMaxPredictedEntryBytes &&
          (info.size > kMaxTextBytes || info.stored_size * kMinTextCompressionRatio > info.size);
 }
-
-class StoredTreeSource final : public git::ObjectSource {
- public:
-  explicit StoredTreeSource(const storage::ObjectReader& reader) : reader_(reader) {}
-
-  git::HashAlgorithm get_algorithm() const override { return reader_.get_algorithm(); }
-  std::optional<git::Object> try_read(const git::ObjectId& id) const override {
-    const Ordinal ordinal = reader_.get_ordinal(id);
-    return git::Object{reader_.get_type(ordinal), Bytes(*reader_.read_content(ordinal))};
-  }
-
- private:
-  const storage::ObjectReader& reader_;
-};
 
 class Prediction {
  public:
@@ -266,7 +253,7 @@ class Prediction {
   }
 
   const storage::ObjectReader& reader_;
-  const StoredTreeSource trees_;
+  const storage::StoredObjects trees_;
   const CommitGraph& graph_;
   const PathTable& paths_;
   const PredictionRequest& request_;

@@ -31,6 +31,9 @@ REPOSITORY_ROUTES = {
         POST:checkout-plan GET:checkout-slice/{key} POST:objects POST:prefetch-plan
         POST:survey POST:pins GET:manifest/{id} POST:chunks
         POST:landing POST:watch POST:info/lfs/objects/batch
+        GET:raw/{location...} GET:archive/{location...}
+        GET:browse/v1/tree/{location...} GET:browse/v1/commits/{location...}
+        GET:browse/v1/changes/{location...} GET:browse/v1/diff/{location...}
         POST:tree-plan POST:query-locks POST:sizes POST:reachability
         POST:claim POST:shared-plan GET:piece/history-slice/{key} GET:piece/tree-deltas/{key}
         GET:piece/checkout-slice/{key} POST:piece/objects POST:piece/chunks

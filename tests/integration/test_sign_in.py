@@ -189,6 +189,8 @@ def test_outage_of_the_provider_stops_nobody_whose_token_is_valid(studio, machin
         failure = machine.run_weir("whoami", clock_offset="+2h", check=False)
         assert failure.returncode == 6
         assert "cannot renew the sign-in" in failure.stderr and "status 503" in failure.stderr
+        failure = machine.run_weir("login", check=False)
+        assert failure.returncode == 6 and "identity provider" in failure.stderr
         unknown_key = studio.provider.sign_token(sub="a", uses_foreign_key=True)
         response = studio.exchange_token(unknown_key)
         assert response.status == 503 and "cannot fetch the signing keys" in response.text
@@ -413,4 +415,6 @@ def test_cluster_without_a_provider_says_so(cluster, tmp_path):
     url = cluster.nodes[0].url
     result = run_weir("login", url, cwd=tmp_path, check=False)
     assert result.returncode == 2 and "has no identity provider" in result.stderr
+    body = b'{"provider_token": "a.b.c"}'
+    assert "no issuer" in cluster.nodes[0].send_request("POST", "/auth/v1/exchange", body=body).text
     assert run_weir("whoami", url, cwd=tmp_path).stdout == "anonymous\n"

@@ -27,6 +27,16 @@ net::HttpClientOptions load_provider_options(const Config& config, const std::st
   return options;
 }
 
+net::ProviderEndpoints discover_endpoints(const Config& config, const std::string& issuer) {
+  try {
+    net::HttpClient client(load_provider_options(config, issuer));
+    return fetch_provider_endpoints(client, issuer);
+  } catch (const Error& error) {
+    throw Error(error.get_code(), "cannot read the metadata of the identity provider {}: {}",
+                quote_text(issuer), error.what());
+  }
+}
+
 // Returns the response's JSON, which has the field "error" if it is a refusal.
 nlohmann::json post_form(const Config& config, const std::string& url, FormFields fields) {
   std::string body;
@@ -115,8 +125,7 @@ nlohmann::json poll_for_tokens(const Config& config, const proto::RefreshGrant& 
 std::string run_device_flow(const Config& config, const ProviderRegistration& registration,
                             absl::FunctionRef<void(const DevicePrompt&)> show_prompt,
                             proto::RefreshGrant& grant) {
-  net::HttpClient client(load_provider_options(config, registration.issuer));
-  const net::ProviderEndpoints endpoints = fetch_provider_endpoints(client, registration.issuer);
+  const net::ProviderEndpoints endpoints = discover_endpoints(config, registration.issuer);
   if (endpoints.device_authorization_url.empty() || endpoints.token_url.empty()) {
     throw Error(ErrorCode::invalid_input, "the identity provider {} does not offer the device flow",
                 quote_text(registration.issuer));

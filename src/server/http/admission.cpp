@@ -25,6 +25,7 @@ constexpr uint64_t kMaxStreamedBodyBytes = 4 * kMebibyte;
 constexpr uint64_t kReservationStepBytes = kMebibyte;
 // A bulk response holds its largest entry, a window of reencoded entries and a send buffer.
 constexpr uint64_t kMemoryPerBulkResponse = 16 * kMebibyte;
+constexpr size_t kMinBrowseRunningCount = 8;
 constexpr size_t kDefaultSmallSlotCount = 1024;
 constexpr uint64_t kMaxSmallPackBytes = 4 * kMebibyte;
 // A push or a ref read cannot be recognized before its TLS handshake, so bulk requests leave the
@@ -67,7 +68,7 @@ struct AdmissionController::Suspension {
 
 std::string_view to_string(CostClass cost_class) {
   constexpr std::array<std::string_view, kCostClassCount> kNames = {"small", "push", "bulk",
-                                                                    "watch"};
+                                                                    "watch", "browse"};
   return kNames.at(static_cast<size_t>(cost_class));
 }
 
@@ -88,6 +89,10 @@ AdmissionOptions AdmissionOptions::make_default(size_t core_count) {
               {.max_running_count = kDefaultWatchSlotCount,
                .max_admitted_count = kDefaultWatchSlotCount,
                .max_queued_count = 16},
+              // An archive keeps a core busy, and pushes and syncs need the others.
+              {.max_running_count = std::max<size_t>(kMinBrowseRunningCount, core_count / 2),
+               .max_admitted_count = std::min<size_t>(bulk_count, 128),
+               .max_queued_count = 256},
           }},
           /*adapts_bulk_limit=*/true};
 }
@@ -170,7 +175,7 @@ void AdmissionController::RequestScope::reserve_body_memory(uint64_t total_bytes
 
 AdmissionController::Ticket::Ticket(EntryPointer entry, CostClass cost_class)
     : entry_(std::move(entry)) {
-  if (cost_class == CostClass::bulk || cost_class == CostClass::small) {
+  if (cost_class != CostClass::push && cost_class != CostClass::watch) {
     committed_.emplace();
   }
 }

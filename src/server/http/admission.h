@@ -25,10 +25,11 @@ namespace weir::server {
 enum class CostClass {
   small,  // Refs, plans and a few objects.
   push,
-  bulk,   // Packs, slices and large blobs.
-  watch,  // Requests that only wait for a change.
+  bulk,    // Packs, slices and large blobs.
+  watch,   // Requests that only wait for a change.
+  browse,  // Single files and archives, by path.
 };
-inline constexpr size_t kCostClassCount = 4;
+inline constexpr size_t kCostClassCount = 5;
 
 std::string_view to_string(CostClass cost_class);
 

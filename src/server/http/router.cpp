@@ -10,6 +10,7 @@ namespace {
 
 constexpr std::string_view kRepositoryParameter = "repository";
 constexpr std::string_view kOptionalSuffix = ".git";
+constexpr std::string_view kRestSuffix = "...}";
 
 // Removes the leading "/SEGMENT" from `path` and returns SEGMENT.
 std::string_view take_segment(std::string_view& path) {
@@ -23,6 +24,11 @@ std::optional<net::Request::Parameters> match_path(std::string_view pattern,
   net::Request::Parameters placeholders;
   while (pattern.starts_with('/') && path.starts_with('/')) {
     const std::string_view expected = take_segment(pattern);
+    if (expected.ends_with(kRestSuffix)) {
+      placeholders.emplace(expected.substr(1, expected.size() - 1 - kRestSuffix.size()),
+                           net::decode_url_component(path.substr(1)));
+      return placeholders;
+    }
     const std::string_view actual = take_segment(path);
     if (!expected.starts_with('{')) {
       if (actual != expected) {

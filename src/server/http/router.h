@@ -32,7 +32,7 @@ struct Route {
   std::string method;
   // Segments are literal, or a {placeholder} with an optional literal suffix, as in
   // "/{repository}.git/weir/v1/slices/{key}". Placeholders become request parameters. A request may
-  // leave out the suffix ".git".
+  // leave out the suffix ".git". A final {placeholder...} takes the rest of the path.
   std::string pattern;
   Access access;
   net::Handler handler;

@@ -10,6 +10,7 @@
 #include "server/admin/site_routes.h"
 #include "server/admin/status_routes.h"
 #include "server/admin/token_routes.h"
+#include "server/browse/routes.h"
 #include "server/durability/drain_notifier.h"
 #include "server/durability/segment_routes.h"
 #include "server/edge/range_routes.h"
@@ -262,6 +263,7 @@ void Node::register_routes() {
   register_watch_routes(router_, replica_, admission_, drain_source_.get_token());
   register_promise_routes(router_, {replica_, repositories_, admission_});
   register_prefetch_routes(router_, {repositories_, admission_});
+  register_browse_routes(router_, {repositories_, admission_, edge_cache_.get()});
   if (peers_.is_edge()) {
     read_through_.emplace(repositories_, metrics_).wrap_routes(router_.get_routes(), forwarder_);
   }

@@ -88,19 +88,26 @@ Ordinal follow_path(const storage::ObjectReader& reader, graph::HistoryIndex& hi
 
 }  // namespace
 
+std::optional<git::ObjectId> find_named_ref(const RefSnapshot& refs, std::string_view name) {
+  const std::string suffix = name == "HEAD" || name == "@"
+                                 ? replication::get_head_branch(*refs.state, refs.record)
+                                 : std::string(name);
+  for (const std::string_view prefix : kRefPrefixes) {
+    const std::string full_name = std::string(prefix) + suffix;
+    if (const auto ref = replication::find_ref(*refs.state, refs.record.id, full_name)) {
+      return ref->value;
+    }
+  }
+  return std::nullopt;
+}
+
 Ordinal resolve_name(const Snapshot& snapshot, std::string_view name) {
   if (const std::optional<git::ObjectId> id = git::ObjectId::try_parse_hex(name);
       id && id->get_algorithm() == snapshot.record.hash_algorithm) {
     return snapshot.objects.get_ordinal(*id);
   }
-  const std::string suffix = name == "HEAD" || name == "@"
-                                 ? replication::get_head_branch(*snapshot.state, snapshot.record)
-                                 : std::string(name);
-  for (const std::string_view prefix : kRefPrefixes) {
-    const std::string full_name = std::string(prefix) + suffix;
-    if (const auto ref = replication::find_ref(*snapshot.state, snapshot.record.id, full_name)) {
-      return snapshot.objects.get_ordinal(ref->value);
-    }
+  if (const std::optional<git::ObjectId> value = find_named_ref(snapshot, name)) {
+    return snapshot.objects.get_ordinal(*value);
   }
   throw Error(ErrorCode::invalid_input, "{} is not a ref", quote_text(name));
 }

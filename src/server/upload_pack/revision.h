@@ -6,6 +6,9 @@
 
 namespace weir::server::upload_pack {
 
+// Returns the value of HEAD, or of a ref whose name is abbreviated by Git's rules.
+std::optional<git::ObjectId> find_named_ref(const RefSnapshot& refs, std::string_view name);
+
 // Resolves a full object id, HEAD, or a ref name that is abbreviated by Git's rules.
 // Throws invalid_input if there is no such ref.
 storage::Ordinal resolve_name(const Snapshot& snapshot, std::string_view name);

@@ -3,6 +3,7 @@
 #include <sys/socket.h>
 
 #include "fuzz_target.h"
+#include "net/conditional_request.h"
 #include "net/openid_discovery.h"
 #include "net/server/connection.h"
 #include "replication/etcd/workarounds/protobuf.h"
@@ -59,6 +60,14 @@ void check_provider_token(ByteView input) {
   const SignedToken token{std::string(input)};
   check_property(!SigningKeySet(kKeySet).verify_signature(token));
   check_claims({.issuer = "i", .client_id = "c"}, token.get_unverified_claims(), 2);
+}
+
+void select_range(ByteView input) {
+  constexpr uint64_t kSize = 1000;
+  const auto [range, tags] = split_arguments(input);
+  const net::ContentSelection selection =
+      net::select_content({{"Range", range}, {"If-None-Match", tags}}, "\"a\"", kSize);
+  check_property(selection.length <= kSize && selection.offset <= kSize - selection.length);
 }
 
 // Serves `input` as the bytes of one connection. The responses stay in the socket's buffer.
@@ -179,6 +188,7 @@ std::vector<FuzzTarget> list_server_targets() {
        {TreeSliceKey{.parts = {{trees, 0, 1}}}.encode()}},
       {"history-key", decode_history_key, {Bytes(storage::SegmentId::kSize, 'a') + "\1\2\3"}},
       {"node-config", std::bind_front(parse_node_config, "node.toml"), {Bytes(kConfig)}},
+      {"range-request", select_range, {"bytes=5-20\0W/\"b\", \"c\""s}},
       {"provider-token", check_provider_token, {Bytes(kProviderToken)}},
       {"provider-keys", [](ByteView input) { return SigningKeySet(input); }, {Bytes(kKeySet)}},
       {"provider-metadata",

@@ -69,6 +69,10 @@ void TokenExchange::add_issuer(const std::string& issuer) {
 }
 
 IssuedToken TokenExchange::exchange_token(std::string provider_token) {
+  if (keys_by_issuer_.empty()) {
+    throw Error(ErrorCode::invalid_input, "node {} has no issuer in its table [sign_in]",
+                replica_.get_options().self.name);
+  }
   const SignedToken signed_token(std::move(provider_token));
   const nlohmann::json& claims = signed_token.get_unverified_claims();
   const std::string issuer = get_json_string(claims, "iss");

@@ -1,0 +1,63 @@
+# Single sign-on: a voter exchanges the provider's token for a stored one
+
+## Problem
+
+With 9,000 developers and tokens of 90 days, an administrator delivers 100 secrets a day. A leaver's tokens keep working until somebody remembers
+them, and a build agent holds a secret that never changes. The cluster's promises had to stay: a revocation takes 4 s, a read depends on no outside
+service, and an edge, which reads the whole replicated state, learns no secret.
+
+## What a request carries
+
+Only the last was built.
+
+| Option | Against |
+|---|---|
+| The provider's own token, verified by each node | 40 edges at 20 sites must reach the provider. A token with 200 groups is 6 KB on each request. Nothing revokes it |
+| A token that a voter signs, with nothing stored | A signing key on every voter, to distribute and rotate outside the log. Revocation needs stored state anyway |
+| The node as a confidential client, which keeps refresh tokens | Secrets on the voters that every voter needs, so in the state |
+| **A public client; a voter exchanges the ID token for a random token, and logs its hash** | One log entry for each sign-in and renewal |
+
+The stored token is an ordinary one, so the authorizer, the 4 s bound and the forwarding through edges did not change. Disabling a user revokes its
+tokens and refuses new ones, in place of a flag that each request would check: then the check of a queued push needed no change either.
+
+## The library
+
+| Debian 12 | Verdict |
+|---|---|
+| libjwt 1.10, cpp-jwt 1.4 | They take PEM keys only, so a provider's key set would be converted by hand |
+| Rhonabwy 1.1 | Complete, but it brings GnuTLS and a second libcurl into the server |
+| **libcjose 0.6** | Takes JSON Web Keys, uses OpenSSL, and gets Debian's security updates. It checks signatures only, so `claim_check.cpp` compares the claims |
+
+The accepted algorithms are listed in our code, and never taken from the token. A failed verification leaves an entry in OpenSSL's per-thread error queue, which the
+same thread's next TLS call would read, so the queue is cleared.
+
+## Traps that changed the design
+
+- **Two hours in place of one.** An ID token lasts an hour. Exchanged in its last minute for a token of an hour, it gives a disabled account two. The new token
+  therefore expires an hour after the ID token's `iat`.
+- **Groups that outlive the account.** If the claim's groups belonged to the identity, a created token of 90 days would keep them after the provider had disabled the account. They give grants to
+  sign-in tokens only. Rules see an identity and no token, so they use the groups for as long as any sign-in token is stored.
+- **Equal names.** Mapping a claim's value to the group of that name lets whoever can create `admins` at the provider administer the cluster. The member `oidc:NAME` is explicit,
+  needed no new command, and takes GUIDs and distinguished names. The first version refused the latter, as their commas looked like a list.
+- **State size.** Only the claim's groups that some group names are stored: one name in place of 200 in the benchmark. The price is that a new mapping counts from the next renewal.
+- **Strangers.** A provider with public registration would let anybody take a name and read `/metrics`. An account in no group is refused.
+- **The purge trusts a clock.** The cluster's time can be wrong for a while, and an erased token does not come back. The purge uses the earlier of the time now and the time that it sampled a delay ago.
+- **Rotating refresh tokens.** A provider ends the session when it sees a refresh token twice, and a workspace runs several processes. They renew under a file lock, and store the new refresh token before the
+  exchange, which may fail.
+- **Stock Git** keeps one token for a whole command, and a streamed request cannot be repeated after a 401. So the client renews at half of the lifetime and not on refusal alone. This also gives 30 minutes of tolerance for an outage.
+- **`git config --global` replaces the file by a rename,** so with `GIT_CONFIG_GLOBAL=/dev/null`, as in many CI jobs, root would replace the device. `weir login` skips that step for anything but a regular file.
+
+A renewal in a background thread was rejected: a short command would exit between the provider's rotation and the write, and lose the session. One request in two minutes therefore waits for a provider that hangs, for up to 10 s.
+
+## Cost
+
+MEASUREMENTS
+
+## The browser
+
+The exchange takes an ID token however it was obtained. A page can run the code flow with PKCE as the same public client, with the node's URL as a redirect address, and post the result to `/auth/v1/exchange`. What it
+needs beyond today's routes is a cookie, and a refusal without `WWW-Authenticate: Basic`, which makes a browser prompt.
+
+## Not done
+
+The refresh token is in a private file, not in the desktop's keyring. The tests use `oidc-provider`; no commercial provider was tried. One that demands a client secret for the device flow does not work.

@@ -1,0 +1,54 @@
+#include "server/browse/content_headers.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <array>
+
+namespace weir::server {
+namespace {
+
+// Git calls a file binary if it has a NUL among this many first bytes.
+constexpr size_t kBinaryProbeBytes = 8000;
+
+using ImageType = std::pair<std::string_view, std::string_view>;
+
+// SVG can hold script, which the sandbox stops. A sandboxed sound or video does not play, so those
+// are downloads.
+constexpr auto kImageTypes = std::to_array<ImageType>({
+    {".avif", "image/avif"},
+    {".bmp", "image/bmp"},
+    {".gif", "image/gif"},
+    {".ico", "image/x-icon"},
+    {".jpeg", "image/jpeg"},
+    {".jpg", "image/jpeg"},
+    {".png", "image/png"},
+    {".svg", "image/svg+xml"},
+    {".webp", "image/webp"},
+});
+
+}  // namespace
+
+bool is_binary_content(std::string_view content) {
+  return content.substr(0, kBinaryProbeBytes).find('\0') != std::string_view::npos;
+}
+
+std::string_view choose_content_type(std::string_view path, std::optional<std::string_view> start) {
+  const std::string lower_case_path = absl::AsciiStrToLower(std::string(path));
+  const auto* image_type = std::ranges::find_if(
+      kImageTypes, [&](const ImageType& type) { return lower_case_path.ends_with(type.first); });
+  if (image_type != kImageTypes.end()) {
+    return image_type->second;
+  }
+  return start && !is_binary_content(*start) ? net::kTextContentType : net::kBinaryContentType;
+}
+
+void set_user_content_headers(bool is_immutable, net::Headers& headers) {
+  headers.set("Content-Security-Policy", "sandbox; default-src 'none'; style-src 'unsafe-inline'");
+  headers.set("X-Content-Type-Options", "nosniff");
+  headers.set("Cross-Origin-Resource-Policy", "same-origin");
+  headers.set("Cache-Control",
+              is_immutable ? "private, max-age=31536000, immutable" : "private, no-cache");
+}
+
+}  // namespace weir::server

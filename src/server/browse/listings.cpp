@@ -1,0 +1,183 @@
+#include "server/browse/listings.h"
+
+#include "git/commit.h"
+#include "git/tree_diff.h"
+#include "util/cancellation_check.h"
+#include "util/text.h"
+
+namespace weir::server {
+namespace {
+
+using nlohmann::json;
+
+// A page ends early once its items have this much text, since a commit may have 64 MiB.
+constexpr size_t kMaxPageTextBytes = kMebibyte;
+
+// Collects the items of one page.
+class PageBuilder {
+ public:
+  explicit PageBuilder(const PageRequest& request) : max_item_count_(request.item_count) {}
+
+  // Whether the page has room for the item at `cursor`. If not, the next page starts there.
+  bool reserve_item(ByteView cursor, size_t text_bytes) {
+    if (!next_cursor_ && (items_.size() == max_item_count_ || text_bytes_ >= kMaxPageTextBytes)) {
+      next_cursor_ = encode_hex(cursor);
+    }
+    text_bytes_ += text_bytes;
+    return !is_full();
+  }
+  void add_item(json item) { items_.push_back(std::move(item)); }
+  bool is_full() const { return next_cursor_.has_value(); }
+
+  json take_page(const RevisionReader& revision) {
+    return {{"revision", revision.get_id().to_hex()},
+            {"items", std::move(items_)},
+            {"next_cursor", next_cursor_ ? json(*next_cursor_) : json()}};
+  }
+
+ private:
+  const uint64_t max_item_count_;
+  json items_ = json::array();
+  size_t text_bytes_ = 0;
+  std::optional<std::string> next_cursor_;
+};
+
+json describe_entry(const RevisionReader& revision, const git::TreeEntry* entry) {
+  if (entry == nullptr) {
+    return nullptr;
+  }
+  const char* type = entry->is_tree()                   ? "directory"
+                     : entry->is_gitlink()              ? "submodule"
+                     : entry->mode == git::kModeSymlink ? "link"
+                                                        : "file";
+  return {{"type", type},
+          {"mode", fmt::format("{:06o}", entry->mode)},
+          {"id", entry->id.to_hex()},
+          {"size", entry->is_blob() ? json(revision.get_blob_info(entry->id).size) : json()}};
+}
+
+json describe_person(std::string_view header_value) {
+  const git::Person person = git::parse_person(header_value);
+  return {{"name", person.name}, {"email", person.email}, {"unix_time", person.unix_time}};
+}
+
+// Git sorts a directory as its name and a slash.
+std::string make_sort_key(std::string_view path, bool is_directory) {
+  return fmt::format("{}{}", path, is_directory ? "/" : "");
+}
+
+git::ObjectId get_commit_id(const RevisionReader& revision) {
+  const git::PeeledObject object = git::peel_tags(revision.get_objects(), revision.get_id());
+  if (object.type != git::ObjectType::commit) {
+    throw Error(ErrorCode::not_found, "{} is not a commit", revision.get_id());
+  }
+  return object.id;
+}
+
+}  // namespace
+
+PageRequest PageRequest::parse(const net::Request& request) {
+  PageRequest page;
+  if (request.parameters.contains("limit")) {
+    page.item_count = request.get_unsigned_parameter("limit");
+  }
+  if (page.item_count == 0 || page.item_count > kMaxItemCount) {
+    throw Error(ErrorCode::invalid_input, "limit is {}; expected 1 to {}", page.item_count,
+                kMaxItemCount);
+  }
+  if (request.parameters.contains("cursor")) {
+    const std::optional<Bytes> cursor = decode_hex(request.get_parameter("cursor"));
+    if (!cursor) {
+      throw Error(ErrorCode::invalid_input, "cursor is not the next_cursor of a page");
+    }
+    page.cursor = *cursor;
+  }
+  return page;
+}
+
+json list_directory_page(const RevisionReader& revision, std::string_view path,
+                         const PageRequest& page) {
+  const git::PathEntry directory = revision.get_entry(path);
+  if (directory.mode != git::kModeTree) {
+    throw Error(ErrorCode::not_found, "{} is not a directory", quote_text(path));
+  }
+  const git::ObjectSource& objects = revision.get_objects();
+  const Bytes content = objects.read(directory.id, git::ObjectType::tree);
+  PageBuilder builder(page);
+  for (const git::TreeEntry& entry : git::TreeView(objects.get_algorithm(), content)) {
+    const std::string key = make_sort_key(entry.name, entry.is_tree());
+    if (key < page.cursor) {
+      continue;
+    }
+    if (!builder.reserve_item(key, entry.name.size())) {
+      break;
+    }
+    json item = describe_entry(revision, &entry);
+    item["name"] = entry.name;
+    builder.add_item(std::move(item));
+  }
+  return builder.take_page(revision);
+}
+
+json list_commit_page(const RevisionReader& revision, const PageRequest& page) {
+  const git::ObjectSource& objects = revision.get_objects();
+  std::optional<git::ObjectId> id =
+      page.cursor.empty() ? get_commit_id(revision)
+                          : git::ObjectId::parse_hex(objects.get_algorithm(), page.cursor);
+  if (objects.find_type(*id) != git::ObjectType::commit) {
+    throw Error(ErrorCode::invalid_input, "cursor is not the next_cursor of a page of commits");
+  }
+  PageBuilder builder(page);
+  while (id) {
+    const Bytes content = objects.read(*id, git::ObjectType::commit);
+    if (!builder.reserve_item(id->to_hex(), content.size())) {
+      break;
+    }
+    const git::Commit commit = git::parse_commit(objects.get_algorithm(), content);
+    json parents = json::array();
+    for (const git::ObjectId& parent : commit.parents) {
+      parents.push_back(parent.to_hex());
+    }
+    builder.add_item({{"id", id->to_hex()},
+                      {"tree", commit.tree.to_hex()},
+                      {"parents", std::move(parents)},
+                      {"author", describe_person(commit.author)},
+                      {"committer", describe_person(commit.committer)},
+                      {"message", commit.message}});
+    id = commit.parents.empty() ? std::nullopt : std::optional(commit.parents.front());
+  }
+  return builder.take_page(revision);
+}
+
+json list_change_page(const RevisionReader& revision, const git::ObjectId& base_tree,
+                      const PageRequest& page) {
+  PageBuilder builder(page);
+  const auto visit_change = [&](const git::TreeChange& change) {
+    if (builder.is_full()) {
+      return false;
+    }
+    const std::string key = make_sort_key(change.path, change.is_tree());
+    if (change.is_tree()) {
+      CancellationCheck::throw_if_cancelled();
+      return key > page.cursor || page.cursor.starts_with(key);
+    }
+    if (key >= page.cursor && builder.reserve_item(key, key.size())) {
+      builder.add_item({{"path", change.path},
+                        {"old", describe_entry(revision, change.old_entry)},
+                        {"new", describe_entry(revision, change.new_entry)}});
+    }
+    return false;
+  };
+  git::diff_trees(revision.get_objects(), base_tree, revision.get_tree(), visit_change);
+  return builder.take_page(revision);
+}
+
+git::ObjectId find_parent_tree(const RevisionReader& revision) {
+  const git::ObjectSource& objects = revision.get_objects();
+  const Bytes content = objects.read(get_commit_id(revision), git::ObjectType::commit);
+  const git::Commit commit = git::parse_commit(objects.get_algorithm(), content);
+  return commit.parents.empty() ? git::ObjectId(objects.get_algorithm())
+                                : git::peel_to_tree(objects, commit.parents.front());
+}
+
+}  // namespace weir::server

@@ -1,0 +1,35 @@
+// The JSON pages of docs/users/browse-api.md. Each is a function of immutable objects.
+
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "server/browse/revision_reader.h"
+
+namespace weir::server {
+
+struct PageRequest {
+  static constexpr uint64_t kDefaultItemCount = 100;
+  static constexpr uint64_t kMaxItemCount = 1000;
+
+  uint64_t item_count = kDefaultItemCount;
+  Bytes cursor;  // Where the previous page has ended, or empty.
+
+  // Reads the query parameters "limit" and "cursor". Throws invalid_input.
+  static PageRequest parse(const net::Request& request);
+};
+
+// These throw not_found if `path` is no directory, or the revision is no commit.
+nlohmann::json list_directory_page(const RevisionReader& revision, std::string_view path,
+                                   const PageRequest& page);
+nlohmann::json list_commit_page(const RevisionReader& revision, const PageRequest& page);
+
+// The files that differ from `base_tree`, which is zero for no tree. A page reads only the trees
+// that lead to its own files.
+nlohmann::json list_change_page(const RevisionReader& revision, const git::ObjectId& base_tree,
+                                const PageRequest& page);
+
+// The tree of the revision's first parent, or zero if it has none.
+git::ObjectId find_parent_tree(const RevisionReader& revision);
+
+}  // namespace weir::server

@@ -1,0 +1,123 @@
+"""The JSON pages of trees, commits and changes, against Git's own answers."""
+
+import random
+import re
+
+import pytest
+from support.browsing import BrowsedProject
+from support.workspaces import make_executable, make_link, make_submodule
+
+
+@pytest.fixture
+def project(git, cluster, tmp_path):
+    return BrowsedProject(git, cluster, tmp_path)
+
+
+def read_all_pages(project, path, limit, query=""):
+    items, cursor = [], ""
+    while cursor is not None:
+        response = project.get(f"browse/v1/{path}?limit={limit}&cursor={cursor}{query}", 1)
+        assert response.status == 200, response.text
+        page = response.parse_json()
+        assert len(page["items"]) == limit or page["next_cursor"] is None
+        items += page["items"]
+        cursor = page["next_cursor"]
+    return items
+
+
+def make_random_files(generator):
+    """Names that sort differently as files and as directories."""
+    names = ["a", "a-", "a.b", "a0", "b"]
+    files = {}
+    for _ in range(40):
+        path = "/".join(generator.choices(names, k=generator.randint(1, 3)))
+        if not any(f"{a}/".startswith(f"{b}/") for p in files for a, b in ((p, path), (path, p))):
+            files[path] = str(generator.randrange(3))
+    return files
+
+
+@pytest.mark.parametrize("limit", [1, 3, 1000])
+def test_pages_of_changes_and_trees_equal_the_listings_of_git(project, limit):
+    generator = random.Random(limit)
+    source = project.origin.source
+    files, commits = {}, []
+    for _ in range(4):
+        old_files, files = files, make_random_files(generator)
+        files |= {"link": make_link("a"), "module": make_submodule("1" * 40)}
+        files["run"] = make_executable("run")
+        commits.append(project.origin.commit(dict.fromkeys(old_files.keys() - files.keys()) | files))
+
+    def check_changes(commit, git_arguments, query=""):
+        lines = source.get_output("diff-tree", "-r", "--no-commit-id", *git_arguments).splitlines()
+        absent = {"mode": "000000", "id": "0" * 40}
+        actual = []
+        for item in read_all_pages(project, f"changes/{commit}", limit, query):
+            old, new = item["old"] or absent, item["new"] or absent
+            actual.append(f":{old['mode']} {new['mode']} {old['id']} {new['id']} {item['path']}")
+        assert actual == [re.sub(r" \w\t", " ", line) for line in lines] != []
+
+    for commit in commits:
+        check_changes(commit, ["--root", commit])
+    check_changes(commits[0], ["main", commits[0]], "&base=main")
+
+    directory = next(path for path in sorted(files) if "/" in path).partition("/")[0]
+    for path in ("", directory):
+        rows = [row.split() for row in source.get_output("ls-tree", "-l", f"main:{path}").split("\n")]
+        entries = read_all_pages(project, f"tree/main/{path}", limit)
+        assert [[e["mode"], e["id"], str(e["size"] or "-"), e["name"]] for e in entries] == [
+            [mode, *rest] for mode, _, *rest in rows
+        ]
+    types = {entry["name"]: entry["type"] for entry in read_all_pages(project, "tree/main", limit)}
+    names = (directory, "link", "module", "run")
+    assert [types[name] for name in names] == ["directory", "link", "submodule", "file"]
+
+
+def test_commits_follow_first_parents(project):
+    source = project.origin.source
+    commits = [project.origin.commit({"file": str(index)}) for index in range(3)]
+    side = project.origin.commit({"side": "1"}, "side", parent=commits[0])
+    arguments = ["-m", "Merge \u00e4\n\nBody", "-p", commits[-1], "-p", side, "main^{tree}"]
+    merge = source.get_output("commit-tree", *arguments)
+    source.run("tag", "-m", "Tag", "v1", merge)
+    source.run("push", "-q", project.origin.url, "v1")
+    items = read_all_pages(project, "commits/v1", 3)
+    assert [item["id"] for item in items] == [merge, *reversed(commits)]
+    assert items[0]["parents"] == [commits[-1], side]
+    assert items[0]["message"] == "Merge \u00e4\n\nBody\n"
+    unix_time = int(source.get_output("log", "-1", "--format=%at", merge))
+    author = {"name": "Test Author", "email": "author@example.com", "unix_time": unix_time}
+    assert items[0]["author"] == author
+
+
+def test_diff_has_the_hunks_of_git(project):
+    lines = [f"{index}\n" for index in range(40)]
+    common = {"binary": b"\0", "large": "line\n" * 300_000}
+    project.origin.commit({"edited": "".join(lines), "removed": "gone\n", **common})
+    lines[3], lines[-1] = "changed\r\n", "no newline"
+    project.origin.commit({"edited": "".join(lines), "removed": None, "added": "new\nfile\n"})
+    for path in ("edited", "removed", "added"):
+        patch = project.origin.source.run("diff", "main^", "main", "--", path).stdout
+        _, *parts = re.split(r"^@@ -(\d+),?(\d*) \+(\d+),?(\d*) @@\n", patch, flags=re.M)
+        hunks = project.get(f"browse/v1/diff/main/{path}").parse_json()["hunks"]
+        fields = ("old_start", "old_count", "new_start", "new_count", "text")
+        assert [str(hunk[name]) for hunk in hunks for name in fields] == [p or "1" for p in parts]
+    for kind in common:
+        result = project.get(f"browse/v1/diff/main/{kind}").parse_json()
+        assert (result["kind"], result["hunks"]) == (kind, [])
+
+
+def test_bad_queries_name_their_cause(project):
+    project.origin.commit({"file": "1"})
+    tree = project.origin.source.resolve_revision("main^{tree}")
+    refusals = {
+        "tree/main?limit=1001": (400, "expected 1 to 1000"),
+        "tree/main?cursor=xyz": (400, "next_cursor"),
+        "commits/main?cursor=00": (400, "id"),
+        "tree/main/file": (404, "is not a directory"),
+        f"commits/{tree}": (404, "is not a commit"),
+        "changes/main?base=absent": (404, "'absent' is not a branch"),
+        "diff/main/absent": (404, "has a file 'absent'"),
+    }
+    for path, (status, cause) in refusals.items():
+        response = project.get(f"browse/v1/{path}")
+        assert response.status == status and cause in response.text, (path, response.text)
