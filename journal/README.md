@@ -144,6 +144,8 @@ later one supersedes says so at its top.
 - [Limits, and the cost of inputs below them](limits.md) (superseded in part)
 - [SHA-1 collision detection at a push](sha1-collisions.md)
 - [Where WEIR_TOKEN goes](token-scope.md)
+- [Single sign-on](sign-in.md)
+- [Files, archives and listings over HTTP](downloads.md)
 
 ## Testing
 

@@ -51,7 +51,20 @@ A renewal in a background thread was rejected: a short command would exit betwee
 
 ## Cost
 
-MEASUREMENTS
+`bench/run sign-in` alternates 2 s with and 2 s without first sign-ins at one voter, while stock Git pushes to the same voter. Each ID token has 200 groups, and each sign-in a new TLS connection. Three voters, their etcd members,
+Git and the load generator shared three cores of a machine with a load average of 100 to 220, so a push took 260 ms with no sign-in at all. One run of each:
+
+| Sign-ins | Push alone: p50, p99 | Push beside them | One sign-in | Pushes |
+|---|---|---|---|---|
+| 9,000 at 15 a second, which is ten minutes | 263 ms, 667 ms | 303 ms, 947 ms | 50 ms, 525 ms | 3,524 |
+| 900 at 15 a second | 257 ms, 386 ms | 307 ms, 619 ms | 46 ms, 115 ms | 368 |
+| 9,000 at 150 a second | 267 ms, 1,820 ms | 1,402 ms, 2,240 ms | 566 ms, 1,298 ms | 189 |
+
+So the aim that they do not slow pushes is not shown: here the median rose by 15%. The likely cause is those three cores. At 50 a second, one sign-in cost 11 ms of CPU on its voter, a third of it in libcrypto, 3 ms on each other
+voter, 4 to 6 ms in each etcd member, and 6 ms in the generator. That is 37 ms, or 0.55 cores at 15 a second, and more than the three cores at 150. A serving voter with a machine of its own would spend a quarter of a core.
+A sign-in takes no admission slot, and shares its log entry with any push that arrives meanwhile. The run should be repeated on an idle machine.
+
+The route needs no token, so its requests are bounded: 512 on a node, with bodies of 128 KiB. Somebody who stalls that many can block sign-ins at that node, and nothing else; clients then renew at the voters.
 
 ## The browser
 

@@ -45,7 +45,8 @@ def test_pages_of_changes_and_trees_equal_the_listings_of_git(project, limit):
         old_files, files = files, make_random_files(generator)
         files |= {"link": make_link("a"), "module": make_submodule("1" * 40)}
         files["run"] = make_executable("run")
-        commits.append(project.origin.commit(dict.fromkeys(old_files.keys() - files.keys()) | files))
+        removals = dict.fromkeys(old_files.keys() - files.keys())
+        commits.append(project.origin.commit(removals | files))
 
     def check_changes(commit, git_arguments, query=""):
         lines = source.get_output("diff-tree", "-r", "--no-commit-id", *git_arguments).splitlines()
@@ -62,7 +63,7 @@ def test_pages_of_changes_and_trees_equal_the_listings_of_git(project, limit):
 
     directory = next(path for path in sorted(files) if "/" in path).partition("/")[0]
     for path in ("", directory):
-        rows = [row.split() for row in source.get_output("ls-tree", "-l", f"main:{path}").split("\n")]
+        rows = map(str.split, source.get_output("ls-tree", "-l", f"main:{path}").splitlines())
         entries = read_all_pages(project, f"tree/main/{path}", limit)
         assert [[e["mode"], e["id"], str(e["size"] or "-"), e["name"]] for e in entries] == [
             [mode, *rest] for mode, _, *rest in rows

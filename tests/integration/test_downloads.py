@@ -124,7 +124,9 @@ def test_validators_follow_the_latest_push_on_an_edge(empty_project):
     first_commit = project.origin.commit({"file": "version 1"})
     tag = project.get("raw/main/file", 1).headers["ETag"]
     assert tag == f'"{project.origin.source.resolve_revision("main:file")}"'
-    assert project.get("raw/main/file", 1, If_None_Match=tag).status == 304
+    unchanged = project.get("raw/main/file", 1, If_None_Match=tag)
+    assert (unchanged.status, unchanged.headers["ETag"]) == (304, tag)
+    assert "Content-Type" not in unchanged.headers and "Content-Length" not in unchanged.headers
     assert project.get("raw/main/file", 1, If_Range=tag, Range="bytes=-1").text == "1"
     project.origin.commit({"file": "version 2"})
     assert project.get("raw/main/file", 1, If_None_Match=tag).text == "version 2"

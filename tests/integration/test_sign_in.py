@@ -1,18 +1,22 @@
 """Single sign-on against a real OpenID Connect provider."""
 
 import base64
+import contextlib
 import json
 import re
 import shutil
+import socket
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from urllib.parse import urlsplit
 
 import pytest
 from support import find_program, run_command, run_weir, wait_until
 from support.identity_provider import run_sign_in_cluster
 from support.programs import is_sanitized, make_clock_environment, make_environment
+from support.secure_cluster import SecureCluster
 
 pytestmark = pytest.mark.skipif(not shutil.which("npm"), reason="the provider needs npm")
 needs_faketime = pytest.mark.skipif(is_sanitized(), reason="libfaketime hangs in a sanitizer")
@@ -409,6 +413,29 @@ def test_expired_token_is_refused_and_then_purged(tmp_path):
         assert "has no token" in studio.run_admin(
             "token", "revoke", "--identity", "ci", check=False
         ).stderr
+
+
+def test_stalled_sign_ins_are_bounded_and_delay_no_push(start_cluster, git, tmp_path):
+    secure = SecureCluster(start_cluster(voters=1, has_authentication=True))
+    node = secure.cluster.nodes[0]
+    url = urlsplit(node.url)
+    header = b"POST /auth/v1/exchange HTTP/1.1\r\nHost: a\r\nContent-Length: 100\r\n"
+    header += b"Expect: 100-continue\r\n\r\n"  # Without it, no handler starts before the body.
+
+    def get_status():
+        return secure.get_status(node, None, path="/auth/v1/provider")
+
+    with contextlib.ExitStack() as connections:
+        for _ in range(540):  # Past the limit, since a probe may take the slot of one.
+            connection = socket.create_connection((url.hostname, url.port))
+            tls = secure.tls_context.wrap_socket(connection, server_hostname=url.hostname)
+            connections.enter_context(tls).sendall(header)
+        wait_until(lambda: get_status() == 429, "a further sign-in is refused")
+        source = git.init(tmp_path / "source")
+        source.commit_files({"file": "1"})
+        push = ("push", "-q", secure.get_url("game", secure.admin_token), "HEAD:refs/heads/main")
+        source.run(*push, env={"GIT_SSL_CAINFO": secure.ca_file})
+    wait_until(lambda: get_status() == 400, "sign-ins are admitted again")
 
 
 def test_cluster_without_a_provider_says_so(cluster, tmp_path):

@@ -3,6 +3,7 @@
 #include "client/auth/http_settings.h"
 #include "net/openid_discovery.h"
 #include "util/json_parser.h"
+#include "util/retry.h"
 #include "util/text.h"
 #include "wire/sign_in.h"
 #include "wire/token.h"
@@ -12,6 +13,10 @@ namespace {
 
 // Longer than a node waits for a quorum.
 constexpr std::chrono::seconds kStallTimeout{15};
+// Thousands of jobs may sign in at once.
+constexpr std::chrono::seconds kOverloadTimeout{45};
+constexpr Milliseconds kFirstRetryDelay{500};
+constexpr Milliseconds kMaxRetryDelay{8000};
 
 nlohmann::json call_node(net::HttpClient& client, const std::string& base_url,
                          std::string_view path, net::ClientRequest request) {
@@ -80,9 +85,12 @@ nlohmann::json exchange_provider_token(const Config& config, const std::string& 
   const std::string body = nlohmann::json{{"provider_token", provider_token}}.dump(
       -1, ' ', false, nlohmann::json::error_handler_t::replace);
   const int64_t start_time = get_unix_time();
-  nlohmann::json result = call_cluster(
-      config, login, wire::kExchangePath,
-      {.method = "POST", .headers = {{"Content-Type", net::kJsonContentType}}, .body = body});
+  const net::ClientRequest request{
+      .method = "POST", .headers = {{"Content-Type", net::kJsonContentType}}, .body = body};
+  nlohmann::json result = retry_on_error(
+      {.timeout = kOverloadTimeout, .first_delay = kFirstRetryDelay, .max_delay = kMaxRetryDelay},
+      [](const Error& error) { return error.get_code() == ErrorCode::overloaded; },
+      [&] { return call_cluster(config, login, wire::kExchangePath, request); });
   const std::string token = get_json_string(result, "token");
   // The token becomes a line of Git's credential protocol.
   if (!token.starts_with(wire::kTokenPrefix) || escape_text(token) != token ||

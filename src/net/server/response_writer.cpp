@@ -257,10 +257,14 @@ Bytes ResponseWriter::make_header(int header_status, const Headers& fields,
   const std::string_view reason = http::obsolete_reason(http::int_to_status(header_status));
   Bytes header = fmt::format("HTTP/1.1 {} {}\r\n", header_status, reason);
   const auto output = std::back_inserter(header);
+  // A cache would copy the type and the length of this empty body to the response that it stores.
+  const bool describes_body = http::int_to_status(header_status) != http::status::not_modified;
   for (const auto& [name, value] : fields) {
-    fmt::format_to(output, "{}: {}\r\n", name, value);
+    if (describes_body || name != "Content-Type") {
+      fmt::format_to(output, "{}: {}\r\n", name, value);
+    }
   }
-  if (length) {
+  if (length && describes_body) {
     fmt::format_to(output, "Content-Length: {}\r\n", *length);
   }
   if (is_chunked_) {

@@ -51,8 +51,8 @@ void send_provider(const SignInOptions& options, net::Request& /*request*/,
 
 void exchange_token(Replica& replica, TokenExchange& exchange, net::Request& request,
                     net::Response& response) {
-  const IssuedToken issued =
-      exchange.exchange_token(get_string_field(read_json_object(request), "provider_token"));
+  const nlohmann::json body = read_json_object(request, 2 * SignedToken::kMaxBytes);
+  const IssuedToken issued = exchange.exchange_token(get_string_field(body, "provider_token"));
   nlohmann::json result = describe_token_rights(*replica.get_state(), issued.token);
   result["token"] = issued.text;
   // The client's clock may be wrong.

@@ -25,6 +25,8 @@ constexpr uint64_t kMaxStreamedBodyBytes = 4 * kMebibyte;
 constexpr uint64_t kReservationStepBytes = kMebibyte;
 // A bulk response holds its largest entry, a window of reencoded entries and a send buffer.
 constexpr uint64_t kMemoryPerBulkResponse = 16 * kMebibyte;
+// Sign-ins need no token, so anybody could otherwise take the threads and the memory of pushes.
+constexpr size_t kMaxAnonymousRequestCount = 512;
 constexpr size_t kMinBrowseRunningCount = 8;
 constexpr size_t kDefaultSmallSlotCount = 1024;
 constexpr uint64_t kMaxSmallPackBytes = 4 * kMebibyte;
@@ -121,6 +123,9 @@ AdmissionController::RequestScope::RequestScope(AdmissionController& admission,
   {
     const std::scoped_lock lock(admission.mutex_);
     size_t& request_count = admission.request_count_by_identity_[request.identity];
+    if (request.identity.empty() && request_count >= kMaxAnonymousRequestCount) {
+      throw Error(ErrorCode::overloaded, "{} sign-ins are in progress on this node", request_count);
+    }
     if (request_count >= get_identity_share(admission.max_request_count_)) {
       throw Error(ErrorCode::overloaded, "identity {} has {} requests in progress on this node",
                   quote_text(request.identity), request_count);

@@ -3,14 +3,9 @@
 #include "util/json_parser.h"
 
 namespace weir::server {
-namespace {
 
-constexpr uint64_t kMaxBodyBytes = kMebibyte;
-
-}  // namespace
-
-nlohmann::json read_json_object(net::Request& request) {
-  nlohmann::json value = parse_json(request.read_body(kMaxBodyBytes));
+nlohmann::json read_json_object(net::Request& request, uint64_t limit_bytes) {
+  nlohmann::json value = parse_json(request.read_body(limit_bytes));
   if (!value.is_object()) {
     throw Error(ErrorCode::invalid_input, "the request body is not a JSON object");
   }

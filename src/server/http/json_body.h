@@ -9,7 +9,7 @@
 namespace weir::server {
 
 // Returns the request's JSON object. Throws invalid_input or limit_exceeded.
-nlohmann::json read_json_object(net::Request& request);
+nlohmann::json read_json_object(net::Request& request, uint64_t limit_bytes = kMebibyte);
 
 // These throw invalid_input, naming the field, if it is not a string, or is required and absent.
 std::string get_string_field(const nlohmann::json& object, const std::string& name);
