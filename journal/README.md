@@ -54,6 +54,7 @@ later one supersedes says so at its top.
 - [Edges cache ranges of segments, and fill from each other](edge-cache.md)
 - [Slices move from busy nodes to idle ones](load-balance.md)
 - [Hosts serve each other](swarm.md)
+- [Sites: one declaration in place of a setting on every host](sites.md)
 - [Who gives way under overload](overload.md)
 - [Small reads beside bulk transfers](small-reads.md)
 - [One connection for a small sync](one-connection.md)
