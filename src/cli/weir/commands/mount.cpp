@@ -63,7 +63,7 @@ void run_mount(const std::string& directory, Console& console) {
 
 void run_unmount(const std::string& directory, bool is_forced, Console& console) {
   const client::VirtualWorkspace workspace = find_workspace(directory);
-  change_directory("/");
+  std::ignore = change_directory("/");  // Otherwise this process may keep the mount busy.
   client::unmount_workspace(workspace, is_forced);
   console.print_result({{"path", workspace.work_tree}, {"mounted", false}},
                        fmt::format("{} is unmounted.", quote_text(workspace.work_tree.string())));
