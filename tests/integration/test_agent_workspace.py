@@ -96,3 +96,18 @@ def test_edited_file_is_not_taken_for_its_blob(origin, commits):
     agent.run("checkout", "--", "src")
     assert (agent.path / "src/file").read_text() == "1"
     assert (agent.path / "src/large").read_bytes() == large
+
+
+@pytest.mark.parametrize(
+    "option,expected_filter", [("--virtual", "tree:0"), ("--follow=main", "blob:none")]
+)
+def test_agent_can_mount_or_follow(origin, commits, daemon, tmp_path, option, expected_filter):
+    (tmp_path / "config").write_text(f"[weir]\ncacheDirectory = {tmp_path}/cache\ncacheSize = 1g\n")
+    env = {"GIT_CONFIG_GLOBAL": str(tmp_path / "config")}
+    agent = origin.clone("--agent", "--profile", "code", option, env=env)
+    assert read_settings(agent)[-1] == expected_filter
+    commit = origin.commit({"src/file": "2"})
+    agent.run_weir("sync", "--force", "--clean", commit, env=env)
+    agent.commit_files({"src/version": "1.0"})
+    assert agent.get_output("show", "HEAD:src/file") == "2"
+    assert agent.get_git_status() == []
