@@ -7,13 +7,11 @@ namespace {
 
 // A longer delta compresses well by itself, and the client stores it as it came.
 constexpr uint64_t kMaxGroupedDeltaBytes = 4 * kKibibyte;
-// Once a group of kind delta_group has half of this size, further deltas are separate records.
-constexpr uint64_t kMaxGroupBytes = kMebibyte;
 // The size of deflate's window, so a longer group would compress no better.
-constexpr uint64_t kGroupWithBasesBytes = 32 * kKibibyte;
+constexpr uint64_t kTargetGroupBytes = 32 * kKibibyte;
+constexpr uint64_t kMaxGroupBytes = kMebibyte;
 
 struct OpenGroup {
-  RecordKind kind;
   std::vector<git::ObjectId> ids;
   Bytes base_ids;
   Bytes deltas;
@@ -24,27 +22,25 @@ void finish_group(OpenGroup& group, Bytes& records) {
   if (group.ids.empty()) {
     return;
   }
-  Bytes encoded = encode_fields(group.ids);
-  if (group.kind == RecordKind::delta_group_with_bases) {
-    encoded += group.base_ids;
-  }
+  Bytes encoded = encode_fields(group.ids) + group.base_ids;
   Encoder(encoded).write_varint(group.deltas.size());
   git::append_deflated(encoded, group.deltas, git::kDefaultCompression);
-  append_record(records, {.kind = group.kind, .entry = encoded});
-  group = {.kind = group.kind};
+  append_record(records, {.kind = RecordKind::delta_group, .entry = encoded});
+  group = {};
 }
 
-Bytes group_records(git::HashAlgorithm algorithm, ByteView records, RecordKind kind) {
+}  // namespace
+
+Bytes group_deltas(git::HashAlgorithm algorithm, ByteView records) {
   const Bytes message = encode_records_header(algorithm).append(records);
   RecordReader reader(message);
   Bytes result;
-  OpenGroup group{.kind = kind};
+  OpenGroup group;
   while (const std::optional<Record> record = reader.read_next()) {
     const git::EntryHeader header = record->kind == RecordKind::entry
                                         ? git::parse_entry_header(algorithm, record->entry)
                                         : git::EntryHeader();
-    if (header.is_delta() && header.inflated_size <= kMaxGroupedDeltaBytes &&
-        group.deltas.size() <= kMaxGroupBytes / 2) {
+    if (header.is_delta() && header.inflated_size <= kMaxGroupedDeltaBytes) {
       group.ids.push_back(record->id);
       group.base_ids += header.base_id.get_bytes();
       Encoder(group.deltas)
@@ -53,23 +49,12 @@ Bytes group_records(git::HashAlgorithm algorithm, ByteView records, RecordKind k
     } else {
       append_record(result, *record);
     }
-    if (kind == RecordKind::delta_group_with_bases && group.deltas.size() >= kGroupWithBasesBytes) {
+    if (group.deltas.size() >= kTargetGroupBytes) {
       finish_group(group, result);
     }
   }
   finish_group(group, result);
-  result.shrink_to_fit();
   return result;
-}
-
-}  // namespace
-
-Bytes group_deltas(git::HashAlgorithm algorithm, ByteView records) {
-  return group_records(algorithm, records, RecordKind::delta_group);
-}
-
-Bytes group_deltas_with_bases(git::HashAlgorithm algorithm, ByteView records) {
-  return group_records(algorithm, records, RecordKind::delta_group_with_bases);
 }
 
 std::vector<GroupedDelta> decode_delta_group(const Record& group, Bytes& buffer) {
@@ -79,10 +64,8 @@ std::vector<GroupedDelta> decode_delta_group(const Record& group, Bytes& buffer)
     for (const git::ObjectId& id : decoder.read<std::vector<git::ObjectId>>()) {
       result.push_back({.id = id});
     }
-    if (group.kind == RecordKind::delta_group_with_bases) {
-      for (GroupedDelta& delta : result) {
-        delta.base_id = decoder.read<git::ObjectId>();
-      }
+    for (GroupedDelta& delta : result) {
+      delta.base_id = decoder.read<git::ObjectId>();
     }
     const uint64_t size = decoder.read_varint();
     if (size > kMaxGroupBytes) {

@@ -20,8 +20,6 @@ inline constexpr std::string_view kHistoryPlanEndpoint = "history-plan";
 inline constexpr std::string_view kHistorySliceEndpoint = "history-slice";
 inline constexpr std::string_view kTreePlanEndpoint = "tree-plan";
 inline constexpr std::string_view kTreeDeltasEndpoint = "tree-deltas";
-inline constexpr std::string_view kCheckoutPlanEndpoint = "checkout-plan";
-inline constexpr std::string_view kCheckoutSliceEndpoint = "checkout-slice";
 inline constexpr std::string_view kObjectsEndpoint = "objects";
 
 inline constexpr uint64_t kMaxRequestBytes = 64 * kMebibyte;
@@ -50,8 +48,6 @@ inline constexpr std::string_view kRepeatedHeader = "Weir-Repeated";
 
 // In a request for a history plan that allows tree deltas: the client reads SliceKind::tree_edits.
 inline constexpr std::string_view kTreeEditsHeader = "Weir-Accept-Tree-Edits";
-// In a request for a checkout slice: the client reads RecordKind::delta_group.
-inline constexpr std::string_view kDeltaGroupsHeader = "Weir-Accept-Delta-Groups";
 
 // A request that was routed by an affinity states it, so that an edge which does not own the data
 // knows which one does.

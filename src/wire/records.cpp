@@ -28,10 +28,10 @@ Bytes encode_records_header(git::HashAlgorithm algorithm) {
 void append_record(Bytes& message, const Record& record) {
   Encoder encoder(message);
   encoder.write_fixed(static_cast<uint8_t>(record.kind));
-  if (!record.is_group()) {
+  if (record.kind != RecordKind::delta_group) {
     encoder.write_raw(record.id.get_bytes());
   }
-  if (record.kind == RecordKind::entry || record.is_group()) {
+  if (record.kind == RecordKind::entry || record.kind == RecordKind::delta_group) {
     encoder.write_string(record.entry);
     return;
   }
@@ -49,11 +49,10 @@ std::optional<Record> RecordReader::read_next() {
     return std::nullopt;
   }
   Record record{.kind = static_cast<RecordKind>(decoder_.read_fixed<uint8_t>())};
-  record.id =
-      record.is_group() ? git::ObjectId(decoder_.get_algorithm()) : decoder_.read<git::ObjectId>();
+  record.id = record.kind == RecordKind::delta_group ? git::ObjectId(decoder_.get_algorithm())
+                                                     : decoder_.read<git::ObjectId>();
   switch (record.kind) {
     case RecordKind::delta_group:
-    case RecordKind::delta_group_with_bases:
     case RecordKind::entry:
       record.entry = decoder_.read_string();
       return record;

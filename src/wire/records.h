@@ -1,4 +1,4 @@
-// Requests for objects by id, and the records that answer them and fill checkout slices.
+// Requests for objects by id, and the records that answer them and fill the pieces of bundles.
 
 #pragma once
 
@@ -38,22 +38,17 @@ enum class RecordKind : uint8_t {
   large_blob = 1,  // The content travels as chunks.
   expired = 2,
   unknown = 3,
-  delta_group = 4,  // Only in answer to kDeltaGroupsHeader. It has no id (delta_group.h).
-  // The same in a piece of a bundle, where it also names the base of each delta.
-  delta_group_with_bases = 5,
+  delta_group = 5,  // Only in a piece of a bundle. It has no id (delta_group.h).
 };
 
 struct Record {
   RecordKind kind = RecordKind::entry;
   git::ObjectId id;
-  // For `entry`: a Git pack entry that is a whole object or a REF_DELTA. For a group: the encoded
-  // group.
+  // For `entry`: a Git pack entry that is a whole object or a REF_DELTA. For `delta_group`: the
+  // encoded group.
   ByteView entry;
   uint64_t size = 0;  // For `large_blob`.
 
-  bool is_group() const {
-    return kind == RecordKind::delta_group || kind == RecordKind::delta_group_with_bases;
-  }
   bool operator==(const Record&) const = default;
 };
 

@@ -14,8 +14,6 @@
 namespace weir::wire {
 
 inline constexpr std::string_view kClaimEndpoint = "claim";
-// Like kCheckoutPlanEndpoint, but with the slices that other hosts are given too.
-inline constexpr std::string_view kSharedPlanEndpoint = "shared-plan";
 // Followed by an endpoint of immutable data, it returns that endpoint's response as a piece.
 inline constexpr std::string_view kPiecePrefix = "piece/";
 

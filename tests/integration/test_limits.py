@@ -289,8 +289,8 @@ def test_nested_wide_directories_are_stored_and_walks_over_them_stop(start_clust
     with cap_memory(node.pid, 2 * GIB, GIB):
         assert send_push(url, [(ZERO_ID, commit.id, "refs/heads/main")], pack)[-1].startswith("ok ")
         assert send_fetch(url, [f"want {commit.id}", "filter blob:none", "done"]).pack
-        request = b"\1\1" + bytes.fromhex(root.id) + b"\0\0\1"
-        response = send_request("POST", url + "/weir/v1/checkout-plan", request)
+        request = b"\x0a\x19\1\1" + bytes.fromhex(root.id) + b"\0\0\1"
+        response = send_request("POST", url + "/weir/v1/bundle-plan", request)
         assert "nested directories" in response.text
     assert node.get_metric("weir_allocation_failures_total") == 0
 

@@ -238,9 +238,9 @@ def test_queued_syncs_hold_no_thread_and_learn_their_positions(start_cluster, op
     node, url = cluster.nodes[0], cluster.get_url(cluster.create_repository())
     objects = push_change(url, MAIN, os.urandom(30 * MIB))
     tree_id = next(item.id for item in objects if item.type == "tree")
-    # A checkout request: its header, the target tree, no base, no profile, and no deltas.
-    body = b"\x01\x01" + bytes.fromhex(tree_id) + bytes(3)
-    assert send_request("POST", f"{url}/weir/v1/checkout-plan", body).status == 200
+    # Field 1 is a checkout request: its header, the target tree, no base, no profile, no deltas.
+    body = b"\x0a\x19\x01\x01" + bytes.fromhex(tree_id) + bytes(3)
+    assert send_request("POST", f"{url}/weir/v1/bundle-plan", body).status == 200
     wait_until(lambda: not node.get_metric("weir_admitted_requests"), "the queue has advanced")
     _, (clone,) = start_slow_clones(node, url, open_connections, 1, "anonymous")
     wait_until(lambda: node.get_metric("weir_admitted_requests"), "a clone is admitted")
@@ -252,7 +252,7 @@ def test_queued_syncs_hold_no_thread_and_learn_their_positions(start_cluster, op
             "Weir-Refusal-Age-Ms": 0,
             "Weir-Sync-Start": start_microseconds + 1_000_000 * position,
         }
-        request = encode_request(f"{url}/weir/v1/checkout-plan", body, headers)
+        request = encode_request(f"{url}/weir/v1/bundle-plan", body, headers)
         connections[:0] = open_connections(node, 1, request)
     responses = list(map(read_response, connections))
     for position, response in enumerate(responses, 1):

@@ -28,15 +28,15 @@ REPOSITORY_ROUTES = {
     "read": """
         GET:info/refs?git-upload-pack POST:git-upload-pack GET:info/lfs/locks
         POST:refs GET:nodes POST:history-plan GET:history-slice/{key} GET:tree-deltas/{key}
-        POST:checkout-plan GET:checkout-slice/{key} POST:objects POST:prefetch-plan
+        POST:objects POST:prefetch-plan
         POST:survey POST:pins GET:manifest/{id} POST:chunks
         POST:landing POST:watch POST:info/lfs/objects/batch
         GET:raw/{location...} GET:archive/{location...}
         GET:browse/v1/tree/{location...} GET:browse/v1/commits/{location...}
         GET:browse/v1/changes/{location...} GET:browse/v1/diff/{location...}
         POST:tree-plan POST:query-locks POST:sizes POST:reachability
-        POST:claim POST:shared-plan GET:piece/history-slice/{key} GET:piece/tree-deltas/{key}
-        GET:piece/checkout-slice/{key} POST:piece/objects POST:piece/chunks
+        POST:claim GET:piece/history-slice/{key} GET:piece/tree-deltas/{key}
+        POST:piece/objects POST:piece/chunks
         POST:bundle-plan GET:bundle-piece/{key} GET:piece/bundle-piece/{key}
     """,
     "write": """
@@ -209,12 +209,13 @@ def test_ids_of_another_repository_are_answered_like_unknown_ids(secure, git, tm
         id_list = append_checksum(header + b"\1" + raw_id)
         requests = [
             ("GET", f"manifest/{object_id}", None),
-            ("GET", f"checkout-slice/{slice_key.hex()}", None),
+            ("GET", f"bundle-piece/01{slice_key.hex()}", None),
+            ("GET", f"bundle-piece/02{object_id}00", None),
             ("GET", f"tree-deltas/{tree_key_prefix.hex()}{slice_key.hex()}", None),
             ("POST", "tree-plan", header + raw_id + b"\0\0\1"),
             ("POST", "chunks", id_list),
             ("POST", "missing", id_list),
-            ("POST", "checkout-plan", header + raw_id + b"\0\0\1"),
+            ("POST", "bundle-plan", b"\x0a\x19" + header + raw_id + b"\0\0\1"),
             ("POST", "survey", header + b"\0\1" + raw_id),
             ("POST", "objects", header + b"\1" + raw_id + b"\0"),
         ]

@@ -18,6 +18,7 @@ from support.hosts import FILE_COUNT, Host, get_node_share, make_files
 from support.http import send_request
 from support.packs import encode_varint
 from support.programs import is_sanitized, make_clock_environment
+from support.releases import needs_release, use_release
 from support.workspaces import Origin
 
 
@@ -211,3 +212,15 @@ def test_a_host_serves_only_the_holder_of_a_credential(cluster, origin, add_host
     fcntl.fcntl(marker, fcntl.F_OFD_SETLK, struct.pack("hhqqi", fcntl.F_RDLCK, 0, 0, 0, 0))
     assert request_piece("own", credential).status == 204, "a command is still downloading"
     os.close(marker)
+
+
+@needs_release
+def test_a_host_of_the_previous_release_still_syncs(origin, add_host):
+    origin.commit(make_files(0))
+    with use_release():
+        host = add_host("host")
+        host.clone()
+        origin.commit(make_files(1))
+        host.sync()
+        host.run_weir("daemon", "stop")
+    origin.check_workspace(host.workspace, "main")

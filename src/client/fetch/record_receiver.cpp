@@ -70,7 +70,7 @@ void RecordReceiver::receive(ByteView message, Buffers& buffers, EntryFilter try
   try {
     wire::RecordReader reader(message);
     while (const std::optional<wire::Record> record = reader.read_next()) {
-      if (record->is_group()) {
+      if (record->kind == wire::RecordKind::delta_group) {
         receive_group(*record, buffers, try_defer);
       } else {
         receive_record(*record, buffers, try_defer);
@@ -120,12 +120,8 @@ void RecordReceiver::receive_group(const wire::Record& group, Buffers& buffers,
   std::vector<ReceivedEntry> entries;  // Of each of those.
   for (const auto& [id, delta, base_id] : wire::decode_delta_group(group, buffers.group)) {
     const std::optional<size_t> index = requested_.find_pending(id);
-    const ReceivedEntry entry{
-        .id = id,
-        .base_id = base_id || !index ? base_id : requested_.get_blob(*index).base_id,
-        .bytes = delta,
-        .is_bare_delta = true};
-    if (entry.base_id && !try_defer(entry, index) && index) {
+    const ReceivedEntry entry{.id = id, .base_id = base_id, .bytes = delta, .is_bare_delta = true};
+    if (!try_defer(entry, index) && index) {
       indexes.push_back(*index);
       entries.push_back(entry);
     }

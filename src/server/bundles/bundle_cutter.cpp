@@ -10,6 +10,9 @@
 namespace weir::server {
 namespace {
 
+constexpr uint64_t kMaxBlobCount = 50'000'000;
+// A plan lists each of these.
+constexpr uint64_t kMaxExcludedBlobCount = 1'000'000;
 // A directory with less than this leaves its items to its parent. A smaller value lets profiles
 // share more pieces, and makes more requests (journal/bundles.md).
 constexpr uint64_t kMinPieceCostBytes = 512 * kKibibyte;
@@ -82,7 +85,11 @@ class BundleCutter {
 
   // Returns the totals of `blob`, with no parts.
   OpenPiece count_blob(const ChangedBlob& blob) {
-    totals_ += ChangeTotals::for_blob(blob);
+    if (++visited_blob_count_ > kMaxBlobCount || excluded_blobs_.size() > kMaxExcludedBlobCount) {
+      throw Error(ErrorCode::limit_exceeded,
+                  "the bundle exceeds the limit of {} changed files, or of {} above {} bytes",
+                  kMaxBlobCount, kMaxExcludedBlobCount, wire::kMaxBundledBlobBytes);
+    }
     OpenPiece totals{.cost_bytes = estimate_piece_cost(blob)};
     if (blob.size <= wire::kMaxBundledBlobBytes) {
       totals.blob_count = 1;
@@ -132,7 +139,7 @@ class BundleCutter {
   wire::BundlePlan plan_;
   std::vector<ChangedBlob> excluded_blobs_;
   absl::flat_hash_set<git::ObjectId> excluded_ids_;
-  ChangeTotals totals_;  // It throws past the limits of a checkout.
+  uint64_t visited_blob_count_ = 0;
   uint64_t cut_count_ = 0;
 };
 

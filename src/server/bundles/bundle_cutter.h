@@ -7,7 +7,8 @@
 namespace weir::server {
 
 // Returns the plan of the one bundle between `trees` for `profile`, with no digests. It reads no
-// blob, and its result depends only on its arguments. Throws what `differ` throws.
+// blob, and its result depends only on its arguments. Throws what `differ` throws, and
+// limit_exceeded for too many files.
 wire::BundlePlan cut_bundle(TreeDiffer& differ, const TreePair& trees,
                             const git::SparseProfile& profile, bool allows_deltas = true);
 

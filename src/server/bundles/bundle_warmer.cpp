@@ -80,9 +80,8 @@ uint64_t cache_piece_deltas(SliceCaches& caches, const ServablePiece& piece) {
   std::vector<ChangedBlob> blobs = piece.parsed_key.list_blobs(piece.reader, differ);
   std::erase_if(blobs, std::not_fn(is_record_cached));
   uint64_t byte_count = 0;
-  CallbackSink counter([&](ByteView record) { byte_count += record.size(); });
   for (const ChangedBlob& blob : blobs) {
-    caches.records.write_records(piece.repository.get_id(), piece.reader, {&blob, 1}, counter);
+    byte_count += caches.records.get_record(piece.repository.get_id(), piece.reader, blob)->size();
   }
   return byte_count;
 }
@@ -159,7 +158,7 @@ void BundleWarmer::warm_move(Repository& repository, const git::ObjectId& old_co
   }
   TreeDiffer differ(repository.get_id(), reader, caches_.diffs);
   const TreePair trees{read_root_tree(reader, old_commit), read_root_tree(reader, new_commit)};
-  if (is_edge_ && differ.get_totals(trees, 0).blob_count < kMinLargeMoveBlobCount) {
+  if (is_edge_ && cut_bundle(differ, trees, {}).count_blobs() < kMinLargeMoveBlobCount) {
     return;
   }
   std::vector<Bytes> keys;

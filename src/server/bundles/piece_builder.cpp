@@ -49,7 +49,6 @@ Bytes PieceBuilder::build_piece(const Repository& repository, const storage::Obj
   caches_.filler.fill_records(repository, reader, blobs, std::nullopt);
 
   Bytes records;
-  MemorySink sink(records);
   absl::flat_hash_set<std::pair<git::ObjectId, git::ObjectId>> written;
   for (const ChangedBlob& blob : blobs) {
     if (!written.emplace(blob.id, blob.base_id).second) {
@@ -57,13 +56,13 @@ Bytes PieceBuilder::build_piece(const Repository& repository, const storage::Obj
     }
     // On an edge, the filler has cached every delta.
     if (is_record_cached(blob) || caches_.records.contains(repository.get_id(), blob)) {
-      caches_.records.write_records(repository.get_id(), reader, {&blob, 1}, sink);
+      records += *caches_.records.get_record(repository.get_id(), reader, blob);
     } else {
       records += encode_record(reader, blob.id, blob.base_id);
     }
   }
   Bytes piece = wire::encode_records_header(reader.get_algorithm()) +
-                wire::group_deltas_with_bases(reader.get_algorithm(), records);
+                wire::group_deltas(reader.get_algorithm(), records);
   build_seconds_.Observe(get_seconds_since(start_time));
   return piece;
 }

@@ -30,8 +30,6 @@ bool reads_objects(const Route& route) {
                                        std::string("/{repository}.git/info/refs"),
                                        make_native_pattern(wire::kBundlePieceEndpoint),
                                        make_native_pattern(wire::kBundlePlanEndpoint),
-                                       make_native_pattern(wire::kCheckoutPlanEndpoint),
-                                       make_native_pattern(wire::kCheckoutSliceEndpoint),
                                        make_native_pattern(wire::kChunksEndpoint),
                                        make_native_pattern(wire::kHistoryPlanEndpoint),
                                        make_native_pattern(wire::kHistorySliceEndpoint),

@@ -7,8 +7,6 @@
 
 #include "graph/object_selection.h"
 #include "server/http/native_pattern.h"
-#include "server/native/checkout/checkout_planner.h"
-#include "server/native/checkout/slice_key.h"
 #include "server/native/history_plan.h"
 #include "server/native/planned_segments.h"
 #include "server/native/record_encoder.h"
@@ -54,18 +52,19 @@ std::vector<ChangedBlob> list_requested_blobs(const storage::ObjectReader& reade
   return blobs;
 }
 
-// Returns the result of `read`. A plan may come from a cache, or from another node, so a slice can
-// name a base that is unreadable. `fallback_code` then makes the client go on without bases.
-template <typename Read>
-auto read_slice_trees(std::span<const SlicePart> parts, ErrorCode fallback_code, Read read) {
+// A plan may come from a cache, or from another node, so a slice can name a base that is
+// unreadable. The error then makes the client go on without bases.
+Bytes build_tree_slice(const TreeSliceKey& key, TreeCache& cache, const Repository& repository,
+                       const storage::ObjectReader& reader) {
   try {
-    return read();
+    return key.build_body(cache, repository.get_id(), reader);
   } catch (const Error& error) {
     const auto has_base = [](const SlicePart& part) { return !part.trees.base.is_zero(); };
-    if (!is_unreadable(error) || std::ranges::none_of(parts, has_base)) {
+    if (!is_unreadable(error) || std::ranges::none_of(key.parts, has_base)) {
       throw;
     }
-    throw Error(fallback_code, "the slice needs a tree that is unreadable: {}", error.what());
+    throw Error(ErrorCode::invalid_input, "the slice needs a tree that is unreadable: {}",
+                error.what());
   }
 }
 
@@ -171,9 +170,7 @@ class NativeService {
     const auto key = TreeSliceKey::decode(repository.get_algorithm(), read_key_parameter(request));
     const storage::ObjectReader reader = open_reader_with_objects(repository, key.list_trees());
     const auto ticket = admission_.admit(CostClass::bulk);
-    response.send(wire::kContentType, read_slice_trees(key.parts, ErrorCode::invalid_input, [&] {
-                    return key.build_body(caches_.trees, repository.get_id(), reader);
-                  }));
+    response.send(wire::kContentType, build_tree_slice(key, caches_.trees, repository, reader));
     response.wait_until_delivered();
   }
 
@@ -192,35 +189,6 @@ class NativeService {
                                            std::move(selections));
     const auto ticket = admission_.admit(CostClass::bulk);
     assembler.write_entries(response.start_stream(wire::kContentType));
-    response.wait_until_delivered();
-  }
-
-  void serve_checkout_plan(Repository& repository, net::Request& request, net::Response& response) {
-    const auto query = wire::CheckoutRequest::decode(request.read_body(wire::kMaxRequestBytes));
-    const storage::ObjectReader reader = open_checkout_reader(repository, query);
-    const auto ticket = admission_.admit(CostClass::bulk);
-    TreeDiffer differ(repository.get_id(), reader, caches_.diffs);
-    const auto node_urls = list_slice_owner_urls(log_.get_membership());
-    const auto create_plan = [&](const wire::CheckoutRequest& used) {
-      return plan_checkout(differ, used, node_urls);
-    };
-    response.send(wire::kContentType, plan_with_optional_base(query, create_plan).encode());
-  }
-
-  void serve_checkout_slice(Repository& repository, net::Request& request,
-                            net::Response& response) {
-    const SliceKey key = SliceKey::decode(repository.get_algorithm(), read_key_parameter(request));
-    const storage::ObjectReader reader = open_reader_with_objects(repository, key.list_trees());
-    const auto ticket = admission_.admit(CostClass::bulk);
-    TreeDiffer differ(repository.get_id(), reader, caches_.diffs);
-    const std::vector<ChangedBlob> blobs =
-        read_slice_trees(key.parts, ErrorCode::not_found, [&] { return key.list_blobs(differ); });
-    caches_.filler.fill_records(repository, reader, blobs, read_affinity(request));
-    Sink& body = response.start_stream(wire::kContentType);
-    body.write(wire::encode_records_header(repository.get_algorithm()));
-    caches_.records.write_records(
-        repository.get_id(), reader, blobs, body,
-        request.headers.find(wire::kDeltaGroupsHeader) ? DeltaForm::grouped : DeltaForm::separate);
     response.wait_until_delivered();
   }
 
@@ -243,9 +211,8 @@ class NativeService {
       }
       // Only a delta is worth caching here: it is what takes time to build.
       if (is_delta_candidate(reader, object)) {
-        const ChangedBlob blob{.id = object.id, .base_id = *object.base_id};
-        MemorySink sink(message);
-        caches_.records.write_records(repository.get_id(), reader, {&blob, 1}, sink);
+        message += *caches_.records.get_record(repository.get_id(), reader,
+                                               {.id = object.id, .base_id = *object.base_id});
       } else {
         message += encode_record(reader, object.id, git::ObjectId(query.algorithm));
       }
@@ -291,8 +258,6 @@ void register_native_routes(Router& router, RepositoryRegistry& repositories,
   add("GET", wire::kHistorySliceEndpoint, "/{key}", &NativeService::serve_history_slice);
   add("GET", wire::kTreeDeltasEndpoint, "/{key}", &NativeService::serve_tree_slice);
   add("POST", wire::kTreePlanEndpoint, "", &NativeService::serve_tree_plan);
-  add("POST", wire::kCheckoutPlanEndpoint, "", &NativeService::serve_checkout_plan);
-  add("GET", wire::kCheckoutSliceEndpoint, "/{key}", &NativeService::serve_checkout_slice);
   add("POST", wire::kObjectsEndpoint, "", &NativeService::serve_objects);
 }
 

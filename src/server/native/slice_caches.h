@@ -5,7 +5,7 @@
 
 namespace weir::server {
 
-// The caches from which slices are assembled. They share one budget.
+// The caches from which tree slices and the pieces of bundles are made. They share one budget.
 struct SliceCaches {
   // `edge_cache` is null on a voter. The arguments must outlive the caches.
   SliceCaches(uint64_t capacity_bytes, PeerClient& peers, EdgeCache* edge_cache, Metrics& metrics)

@@ -21,7 +21,7 @@ struct StorageConfig {
   uint64_t scrub_bytes_per_second = 100 * kMebibyte;
   uint64_t edge_cache_bytes = 20 * kGibibyte;
   uint64_t bundle_cache_bytes = 20 * kGibibyte;
-  // Memory for the directory diffs and the records from which checkout slices are assembled.
+  // Memory for the directory diffs and the records from which bundles are built.
   uint64_t slice_cache_bytes = kGibibyte;
 };
 

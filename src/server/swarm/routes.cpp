@@ -4,7 +4,6 @@
 #include "server/http/native_pattern.h"
 #include "server/swarm/buffered_call.h"
 #include "server/swarm/node_keys.h"
-#include "server/swarm/shared_planner.h"
 #include "server/swarm/tracker.h"
 #include "util/schema.h"
 #include "wire/bundles.h"
@@ -14,15 +13,14 @@
 namespace weir::server {
 namespace {
 
-constexpr uint64_t kDiffCacheBytes = 128 * kMebibyte;
 constexpr uint64_t kMaxClaimBytes = 16 * kKibibyte;
 constexpr size_t kMaxHostBytes = 128;
 constexpr uint64_t kMaxPieceRequestBytes = kMebibyte;
 
 // The endpoints whose responses any holder of a credential may have, and that stay right forever.
-constexpr std::array kPieceEndpoints = {wire::kHistorySliceEndpoint,  wire::kTreeDeltasEndpoint,
-                                        wire::kCheckoutSliceEndpoint, wire::kChunksEndpoint,
-                                        wire::kObjectsEndpoint,       wire::kBundlePieceEndpoint};
+constexpr std::array kPieceEndpoints = {wire::kHistorySliceEndpoint, wire::kTreeDeltasEndpoint,
+                                        wire::kChunksEndpoint, wire::kObjectsEndpoint,
+                                        wire::kBundlePieceEndpoint};
 
 wire::proto::ClaimRequest read_claim(net::Request& request) {
   auto claim = parse_message<wire::proto::ClaimRequest>(request.read_body(kMaxClaimBytes));
@@ -46,10 +44,6 @@ void check_objects_present(ByteView records) {
       throw Error(ErrorCode::not_found, "a piece cannot have the absent object {}", record->id);
     }
   }
-}
-
-std::vector<git::ObjectId> list_trees(const TreePair& trees) {
-  return trees.base.is_zero() ? std::vector{trees.target} : std::vector{trees.base, trees.target};
 }
 
 class SwarmService {
@@ -89,25 +83,6 @@ class SwarmService {
     response.send(wire::kContentType, result.SerializeAsString());
   }
 
-  void serve_shared_plan(net::Request& request, net::Response& response) {
-    const RepositoryPointer repository = repositories_.get_repository(request);
-    const auto query = wire::CheckoutRequest::decode(request.read_body(wire::kMaxRequestBytes));
-    repository->check_algorithm(query.target_tree.get_algorithm());
-    const std::array trees = {query.target_tree, query.base_tree.value_or(query.target_tree)};
-    const storage::ObjectReader reader = repository->open_reader(trees);
-    for (const git::ObjectId& tree : trees) {
-      reader.get_ordinal(tree);
-    }
-    const auto has_trees = [&](const TreePair& pair) {
-      return std::ranges::all_of(
-          list_trees(pair), [&](const git::ObjectId& id) { return reader.find(id).has_value(); });
-    };
-    const auto ticket = admission_.admit(CostClass::bulk);
-    TreeDiffer differ(repository->get_id(), reader, diffs_);
-    response.send(wire::kContentType,
-                  planner_.plan_checkout(repository->get_id(), differ, query, has_trees).encode());
-  }
-
   void serve_piece(const net::Handler& handler, net::Request& request, net::Response& response) {
     const uint64_t repository_id = repositories_.get_repository(request)->get_id();
     const std::string prefix = fmt::format("{}{}", wire::kPathPrefix, wire::kPiecePrefix);
@@ -138,8 +113,6 @@ class SwarmService {
   SiteService& sites_;
   NodeKeys keys_;
   SwarmTracker tracker_;
-  DiffCache diffs_{kDiffCacheBytes};
-  SharedPlanner planner_;
   prometheus::Counter& claimed_count_;
   prometheus::Counter& seeded_count_;
 };
@@ -161,8 +134,6 @@ void register_swarm_routes(Router& router, const SwarmDependencies& dependencies
   }
   router.add_route({"POST", make_native_pattern(wire::kClaimEndpoint), Access::read,
                     std::bind_front(&SwarmService::serve_claim, service)});
-  router.add_route({"POST", make_native_pattern(wire::kSharedPlanEndpoint), Access::read,
-                    std::bind_front(&SwarmService::serve_shared_plan, service)});
 }
 
 }  // namespace weir::server

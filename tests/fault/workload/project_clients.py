@@ -1,4 +1,4 @@
-"""Clients of the default branch, whose tree is large enough for checkout plans and slices."""
+"""Clients of the default branch, whose tree is large enough for bundles."""
 
 import collections
 import itertools
@@ -13,7 +13,7 @@ from fault.workload.weir_client import WeirClient
 from support.packs import GitObject, make_commit
 
 _DIRECTORIES = [f"module-{outer}/part-{inner}" for outer in range(4) for inner in range(3)]
-# A move of the default branch by 1,000 files makes the nodes prepare slices.
+# A move of the default branch by 1,000 files makes the nodes prepare bundles.
 _PATHS = [f"{directory}/file-{index}" for directory in _DIRECTORIES for index in range(90)]
 _FILE_RANDOM_BYTES = 400
 _EDIT_COUNTS = [5, 200, 400, len(_PATHS)]

@@ -24,7 +24,7 @@ void run_records(ByteView input) {
   RecordReader reader(input);
   Bytes buffer;
   while (const std::optional<Record> record = reader.read_next()) {
-    if (record->is_group()) {
+    if (record->kind == RecordKind::delta_group) {
       decode_delta_group(*record, buffer);
     }
   }
@@ -77,8 +77,7 @@ Bytes make_records() {
   git::append_ref_delta_entry(entry, get_sample_id(), "delta");
   Bytes delta_record;
   append_record(delta_record, {RecordKind::entry, get_sample_id(), entry});
-  return message + group_deltas(kAlgorithm, delta_record) +
-         group_deltas_with_bases(kAlgorithm, delta_record);
+  return message + group_deltas(kAlgorithm, delta_record);
 }
 
 Bytes make_backup_stream() {
@@ -101,7 +100,6 @@ std::vector<FuzzTarget> list_wire_targets() {
       make_codec_target("history-request", HistoryRequest{.wants = {id}, .haves = {id}}),
       make_codec_target("history-plan", HistoryPlan{.slices = {{"key"}}, .large_blobs = {{id}}}),
       make_codec_target("checkout-request", CheckoutRequest{id, id, {{"a/b"}}}),
-      make_codec_target("checkout-plan", CheckoutPlan{.slices = {{"key"}}, .large_blobs = {{id}}}),
       make_codec_target("bundle-request", BundleRequest{{id, id, {{"a/b"}}}, id, id, 10, 1}),
       make_codec_target("bundle-plan", BundlePlan{{{"key", 1, 2, "digest"}}, {{id, 100}}}),
       make_codec_target("objects-request", ObjectsRequest{.objects = {{id, id}}}),

@@ -38,19 +38,18 @@ TEST(DeltaGroupTest, GroupsOnlyShortDeltas) {
   const Record group = reader.read_next().value();
   EXPECT_FALSE(reader.read_next());
   Bytes buffer;
-  const std::vector<GroupedDelta> expected = {{make_id("first"), "first"},
-                                              {make_id("second"), "second"}};
+  const std::vector<GroupedDelta> expected = {{make_id("first"), "first", make_id("base")},
+                                              {make_id("second"), "second", make_id("base")}};
   EXPECT_EQ(decode_delta_group(group, buffer), expected);
 }
 
-TEST(DeltaGroupTest, GroupsWithBasesKeepTheOrderAndHaveABoundedSize) {
+TEST(DeltaGroupTest, GroupsKeepTheOrderAndHaveABoundedSize) {
   Bytes records;
   std::vector<Bytes> deltas;
   for (int index = 0; index < 100; ++index) {
     records += make_delta_record(deltas.emplace_back(fmt::format("{:1000}", index)));
   }
-  const Bytes message =
-      encode_records_header(kAlgorithm) + group_deltas_with_bases(kAlgorithm, records);
+  const Bytes message = encode_records_header(kAlgorithm) + group_deltas(kAlgorithm, records);
   RecordReader reader(message);
   Bytes buffer;
   size_t index = 0;

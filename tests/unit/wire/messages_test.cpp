@@ -58,8 +58,6 @@ TEST_P(MessagesTest, ResponsesRoundTripAndDetectEveryFlippedBit) {
   expect_checked_response(NodeList{{"http://a:1", "http://b:2"}});
   expect_checked_response(
       HistoryPlan{GetParam(), {{"key", 5, 900, SliceKind::blobs}}, {{make_id("a"), 1}}});
-  expect_checked_response(
-      CheckoutPlan{GetParam(), {{"key", 77, 5, 900}}, {{make_id("a"), 5 * kGibibyte}}});
 }
 
 TEST_P(MessagesTest, RecordsRoundTrip) {

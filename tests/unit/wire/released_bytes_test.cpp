@@ -41,8 +41,6 @@ TEST(ReleasedBytesTest, EveryMessageIsUnchanged) {
   expect_released_bytes(HistoryPlan{kSha1, {{"key", 5, 900, SliceKind::blobs}}, {{first, 300}}},
                         0xa7bc5f2b2c14163a);
   expect_released_bytes(CheckoutRequest{first, second, {{"x/y"}}, false}, 0xca52bc840bb772ef);
-  expect_released_bytes(CheckoutPlan{kSha1, {{"key", 77, 5, 900}}, {{first, 300}}},
-                        0x46b10e72f63c2f12);
   expect_released_bytes(ObjectsRequest{kSha1, {{first}, {second, first}}}, 0x53b8f9e8db5e2ced);
   expect_released_bytes(SurveyRequest{kSha1, {first}, {second}}, 0xf7b5372b2dbde365);
   expect_released_bytes(Survey{300, 900, {{std::nullopt, false}, {0, true}}}, 0x3d080e611652ceee);

@@ -1,6 +1,5 @@
 #include "server/native/checkout/slice_key.h"
 
-#include "wire/fields.h"
 #include "wire/protocol.h"
 
 namespace weir::server {
@@ -26,14 +25,6 @@ void collect_blobs(TreeDiffer& differ, const DirectoryDiff& diff, uint64_t begin
 }
 
 }  // namespace
-
-Bytes SliceKey::encode() const {
-  return wire::encode_fields(*this);
-}
-
-SliceKey SliceKey::decode(git::HashAlgorithm algorithm, ByteView key) {
-  return wire::MessageDecoder(key, "checkout slice key", algorithm).read_to_end<SliceKey>();
-}
 
 std::vector<git::ObjectId> SliceKey::list_trees() const {
   std::vector<git::ObjectId> trees;

@@ -15,7 +15,7 @@ struct SlicePart {
   bool operator==(const SlicePart&) const = default;
 };
 
-// The name of a checkout slice. It depends on no state of a node.
+// Names a run of changed blobs. It depends on no state of a node.
 struct SliceKey {
   // With this many parts, the encoding is still below wire::kMaxSliceKeyBytes.
   static constexpr size_t kMaxPartCount = 36;
@@ -24,9 +24,6 @@ struct SliceKey {
   std::vector<SlicePart> parts;
 
   static auto get_fields(auto& self) { return std::tie(self.allows_deltas, self.parts); }
-  Bytes encode() const;
-  // Throws invalid_input.
-  static SliceKey decode(git::HashAlgorithm algorithm, ByteView key);
 
   // The trees that the parts name. A node that has them has everything in the slice.
   std::vector<git::ObjectId> list_trees() const;

@@ -2,15 +2,11 @@
 
 #include "git/tree_diff.h"
 #include "util/error.h"
-#include "wire/protocol.h"
 
 namespace weir::server {
 namespace {
 
 constexpr uint64_t kMaxVisitedDirectories = 10'000'000;
-constexpr uint64_t kMaxChangedBlobs = 50'000'000;
-// A plan lists each of these.
-constexpr uint64_t kMaxChangedLargeBlobs = 1'000'000;
 
 uint64_t estimate_bytes(const DirectoryDiff& diff) {
   uint64_t bytes = diff.blobs.capacity() * sizeof(ChangedBlob) +
@@ -22,28 +18,6 @@ uint64_t estimate_bytes(const DirectoryDiff& diff) {
 }
 
 }  // namespace
-
-ChangeTotals ChangeTotals::for_blob(const ChangedBlob& blob) {
-  if (blob.size >= wire::kLargeBlobBytes) {
-    return {.large_blob_count = 1};
-  }
-  return {.blob_count = 1, .content_bytes = blob.size};
-}
-
-ChangeTotals& ChangeTotals::operator+=(const ChangeTotals& other) {
-  blob_count += other.blob_count;
-  content_bytes += other.content_bytes;
-  large_blob_count += other.large_blob_count;
-  directory_count += other.directory_count;
-  if (blob_count > kMaxChangedBlobs || large_blob_count > kMaxChangedLargeBlobs ||
-      directory_count > kMaxVisitedDirectories) {
-    throw Error(ErrorCode::limit_exceeded,
-                "the checkout exceeds the limit of {} changed files, {} large files or {} "
-                "directories",
-                kMaxChangedBlobs, kMaxChangedLargeBlobs, kMaxVisitedDirectories);
-  }
-  return *this;
-}
 
 std::shared_ptr<const DirectoryDiff> TreeDiffer::get_diff(const TreePair& trees, size_t depth) {
   git::check_tree_depth(depth);
@@ -58,22 +32,6 @@ std::shared_ptr<const DirectoryDiff> TreeDiffer::get_diff(const TreePair& trees,
   }
   ancestor_memory_.enter_directory(depth, estimate_bytes(*diff));
   return diff;
-}
-
-ChangeTotals TreeDiffer::get_totals(const TreePair& trees, size_t depth) {
-  if (const std::shared_ptr<const ChangeTotals> cached = cache_.totals.find({repository_, trees})) {
-    return *cached;
-  }
-  const std::shared_ptr<const DirectoryDiff> diff = get_diff(trees, depth);
-  ChangeTotals totals{.directory_count = 1};
-  for (const ChangedBlob& blob : diff->blobs) {
-    totals += ChangeTotals::for_blob(blob);
-  }
-  for (const ChangedDirectory& directory : diff->directories) {
-    totals += get_totals(directory.trees, depth + 1);
-  }
-  cache_.totals.insert({repository_, trees}, std::make_shared<const ChangeTotals>(totals), 0);
-  return totals;
 }
 
 DirectoryDiff TreeDiffer::compute_diff(const TreePair& trees) const {

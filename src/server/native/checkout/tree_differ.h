@@ -28,16 +28,6 @@ struct ChangedDirectory {
   TreePair trees;
 };
 
-struct ChangeTotals {
-  uint64_t blob_count = 0;  // Of blobs below wire::kLargeBlobBytes.
-  uint64_t content_bytes = 0;
-  uint64_t large_blob_count = 0;
-  uint64_t directory_count = 0;
-
-  static ChangeTotals for_blob(const ChangedBlob& blob);
-  ChangeTotals& operator+=(const ChangeTotals& other);
-};
-
 // The entries that the target of a pair adds or changes, in tree order. It is a pure function of
 // the pair, so every node gives its *items* the same indexes: the blobs, then the directories.
 struct DirectoryDiff {
@@ -47,7 +37,7 @@ struct DirectoryDiff {
   size_t get_item_count() const { return blobs.size() + directories.size(); }
 };
 
-// Diffs and totals, shared by all requests. Bases that are a few commits apart have most of their
+// Diffs, shared by all requests. Bases that are a few commits apart have most of their
 // subtrees in common, so a request computes only the directories that no earlier one had.
 // Thread-safe. Concurrent misses each compute the value, which costs less than waiting for it.
 struct DiffCache {
@@ -62,11 +52,9 @@ struct DiffCache {
     }
   };
 
-  explicit DiffCache(uint64_t capacity_bytes)
-      : diffs(capacity_bytes / 4 * 3), totals(capacity_bytes / 4) {}
+  explicit DiffCache(uint64_t capacity_bytes) : diffs(capacity_bytes) {}
 
   LruCache<Key, DirectoryDiff> diffs;
-  LruCache<Key, ChangeTotals> totals;
 };
 
 // Serves one request, and bounds its work: a tree that repeats a subtree can have exponentially
@@ -82,8 +70,6 @@ class TreeDiffer {
 
   // `depth` is the nesting of the directory below the start of the walk, which is depth-first.
   std::shared_ptr<const DirectoryDiff> get_diff(const TreePair& trees, size_t depth);
-  // Counts the changes at every level below `trees`.
-  ChangeTotals get_totals(const TreePair& trees, size_t depth);
 
  private:
   DirectoryDiff compute_diff(const TreePair& trees) const;
