@@ -51,6 +51,7 @@ later one supersedes says so at its top.
 - [The storm's bottleneck](storm.md)
 - [The storm on separate machines](fleet-benchmark.md)
 - [Slices, and what a node caches](slices.md)
+- [Bundles](bundles.md)
 - [Edges cache ranges of segments, and fill from each other](edge-cache.md)
 - [Slices move from busy nodes to idle ones](load-balance.md)
 - [Hosts serve each other](swarm.md)

@@ -1,0 +1,81 @@
+# Bundles
+
+## Problem
+A node assembled each agent's checkout slices from memory caches: 36 to 50 CPU-ms for a profile agent, where a static file server needed 7. A merge that
+did not fit the caches cost six times as much, every node built the same deltas, and hosts shared bytes through a second planner.
+A simulation on real and generated histories had chosen the ranges: aligned power-of-two intervals by profile, at 1.0 to 1.2 times the direct difference.
+
+The last commit whose nodes serve both designs is 84b97372. The last client with slices is its ancestor 1e25d954.
+
+## Names: a key, with a digest beside it
+| Option | Verdict |
+|---|---|
+| A piece is named by its digest | A plan must wait for every build, or be polled by 3,000 agents. A lost piece needs a stored recipe, and another encoder version loses the name |
+| **A piece is named by its recipe: pairs of trees and ranges** | Chosen. The cut needs only sizes, so the plan comes before any build, three voters build one bundle in parallel, and any node rebuilds any piece. Expiry is one lookup of the key's trees |
+| A key of (root trees, profile name, index) | Shorter, but a node must resolve the name and cut the whole bundle first, and private cones get nothing |
+
+The digest checks copies between nodes, and a plan lists it once it is known. Hosts still use the node's signature on each piece, which needs no second
+request while a build is cold. That digests would save them measurable time is not shown.
+
+## Codec: deflate stays
+One core, libdeflate level 6 against zstd, on the blobs up to 256 KiB of real updates. Cells are KiB, and milliseconds to decode.
+
+| Input | Deflate, each | Deflate, 32 KiB groups | zstd 3, 32 KiB | zstd 3, 1 MiB | zstd 9, 1 MiB |
+|---|---|---|---|---|---|
+| 188 short deltas of 500 commits of Flax | 58; 0.6 | **46; 0.2** | 48; 0.1 | 46; 0.1 | 43; 0.1 |
+| 40 long deltas of those | **627; 3.0** | 621; 2.8 | 640; 1.4 | 627; 1.3 | 602; 1.2 |
+| 438 short deltas of 200 commits of Weir | 153; 2.0 | **113; 0.6** | 118; 0.4 | 109; 0.3 | 102; 0.3 |
+| Weir's 3,153 files, whole | **4,024; 33** | 3,243; 20 | 3,484; 12 | 2,914; 15 | 2,550; 8 |
+
+On deltas zstd gains at most a tenth of the bytes, and under a microsecond for a short one. On whole text it gains 28 to 37%, but a default workspace must then deflate each blob for
+its pack: 63 ms against the 25 saved. A node would also have to recompress what it now copies. So a piece is a message of records, and one reader serves pieces and answers by id.
+A second record kind for the snapshots of `--agent` clones would gain that third; it is not built.
+
+## The cut
+1. **Greedy, in directory order.** It failed the test in which a host with a profile takes a merge from hosts with the whole tree: no key was equal.
+2. **Each directory cuts its own pieces, and leaves a small rest to its parent.** Pieces within a subtree are then the same for every cone, snapshot and merge.
+   Profiles of many small directories still get pieces of their own, which the simulation had shown to be right (29 times the bytes otherwise).
+3. **A new blob at its full size** made a cold clone of `full` 624 requests, against 103 with slices. Every blob now costs a quarter of its size.
+
+## Results
+A shared machine under a load average of 100 to 400, so CPU time, bytes and counts are the evidence. Nodes had two cores, and TLS.
+
+**Profile agents.** The preset `studio` with 4,000 commits, one voter, 300 light agents with `tree:0` and 1,000 bases, in successive storms on one node.
+
+| Design | Server CPU-ms for each agent | KB | Requests |
+|---|---|---|---|
+| Slices | 17.6, 16.6; 18.8 and 23.4 in the first storm | 497 | 12.8 |
+| Bundles, each piece a request | 11.6, 14.4 | 496 | 15.6 |
+| Bundles, the smallest pieces inside the plan | 10.9; 15.4 in the first storm after a restart | 496 | 9.3 |
+
+These ran with the first cut. Inlining gains requests, and its CPU gain is within the noise. The target of 10 ms is missed. In a profile without inlining, the plan and the pieces were 7.5% of the
+samples, and the tree plan and tree slices 28%; libcrypto had 19%. **Trees are not in bundles yet**, and are the next step: they arrive through the history
+transfer, which would have to apply edits through intermediate trees.
+
+**Whole tree, and a small cache.** The preset `full` (a merge of 96 MB), three voters, six light agents, one run each. With so few agents the figures include much idle cost.
+
+| Server CPU-ms for each agent | `cache.slices` of 1 GiB | Of 10 MiB | Ratio |
+|---|---|---|---|
+| Slices, 97 requests | 472; 1,253 when cold | 2,734 | 5.8 |
+| Bundles, 223 requests | 492, 500 | 503; 635 after the restart | 1.02; 1.3 |
+
+With a warm cache that holds the merge, bundles gain a whole-tree agent nothing: sending is the cost.
+
+**One real client against cold nodes.** `full`, three voters, two alternating runs. Cells are client CPU-s; server CPU-s; MB; requests.
+
+| | Slices | Bundles |
+|---|---|---|
+| Sync of 300 commits | 0.21 to 0.23; 0.12 to 0.13; 0.50; 7 | 0.21 to 0.22; 0.10 to 0.14; 0.50; 5 |
+| Sync of the merge | 3.2 to 3.5; 3.3 to 3.7; 95.7; 92 | 3.0 to 3.2; 3.4 to 3.9; 95.6; 214 |
+| Clone, with the second cut | 3.5; 1.4 to 1.7; 291; 103 | 3.8 to 4.0; 2.4 to 2.6; 291; 624 |
+
+**Hosts.** Four `--agent` workspaces of `full`, 1 to 900 commits behind the merge, synced at once with transfer between hosts. Each received 96 to 99 MB in all, and the nodes
+sent 103 MB: 96.9 to the first, and 0.9, 0.9 and 4.6 to the others, for their own intervals.
+
+## Wrong guesses and open ends
+- A merge's own change list is nearly empty, since its parents have its objects. An update's size therefore counts the commits that it merges.
+- An unreadable intermediate version would have failed syncs that do not need it. A piece that cannot be built is now `not_found`, and the client asks by id.
+- A limit on builds that waits when a thread resumes can deadlock on the record cache's lock. A resumed build takes its slot at once, as admission does.
+- Reusing a branch's whole pieces for its merge fails as soon as the trunk has changed one file of each. So deltas are also reused from the record cache, and every voter computes them at the push.
+- A new snapshot begins every 256 commits. Keeping one until the intervals after it reach a tenth of its size is not built.
+- Each blob between 256 KiB and 8 MiB is one request. Its cost on a distant link, and for the tracker with thousands of them, is not measured.
