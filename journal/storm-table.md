@@ -79,3 +79,20 @@ The push of the art branch with stock Git took 17.6 s, and that of `full` 4 to 1
 **Question.** What is the [floor](storm-floor.md) of the full storm on these machines, and where does Weir's time go now, with one site declared?
 The limits above are estimates, and 3,000 agents have never run with peers. Two agent machines can give an agent's own cost. Only 200 can show whether the
 distribution among 3,000 hosts keeps up with it, and how long the tail is.
+
+### Two machines first
+Two two-core VMs with 15 agents each, three 4-core voters and an observer. Each row is one storm, and no sync failed. Half of an agent's peers are on its own machine, so the link carries only half of the bytes.
+The first row is from another pair of VMs, whose floor is in [the floor's journal](storm-floor.md). The others are from one pair, in this order, and the storms of Weir had different merges.
+
+| Build | p50, s | Last, s | CPU-s for each agent | Memory, MB | MB read | MB written | Write requests | MB from the voters | `plan`, `blobs`, `inspect`, `files` had ended for half, s |
+|---|---|---|---|---|---|---|---|---|---|
+| b3cbcef6: 0.5.0's sync at depth 1, with `weir.peerNetwork` | 106 | 115 | 12.9 | 314 | 1,649 | 953 | 40,200 | 11.5 | 5.0, 57, 61, 105 |
+| 51611628: the single pass, `--agent` and a site; with `perf` on one machine | 65 | 70 | 8.5 | 186 | 633 | 740 | 37,600 | 93 | 4.3, 24, 27, 63 |
+| The floor | 37 | 42 | 4.8 | 32 | 537 | 636 | 23,800 | 10 | |
+| 51611628 again | 63 | 84 | 9.3 | 161 | 653 | 705 | 37,500 | 80 | 3.7, 18, 25, 62 |
+| b60c8638: bundles, and cold bases read in batches | 50 | 59 | 7.0 | 155 | 608 | 739 | 24,200 | 7.5 | 2.2, 18, 19, 49 |
+
+- The 15 trees have 8.5 GB and the machine 8, so the bases come from the disk. 0.5.0's sync read 3.2 times their size; the single pass reads them once.
+- With 51611628 most agents downloaded the merge twice: from their peers, and then again from a voter. The client decided whether to share before it asked for the plan, and the site's advice arrives with the plan.
+  No test had compared the bytes, since the files were right. At 3,000 agents that would have been 280 GB from the voters. Bundles replaced that code.
+- Two changes lie between the last two builds, so neither has a gain of its own here.
