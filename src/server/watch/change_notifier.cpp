@@ -17,6 +17,8 @@ namespace {
 // Bounds the rate of writes to each watcher, however many pushes there are.
 constexpr Milliseconds kSignalInterval{50};
 constexpr Milliseconds kBarrierInterval{1'000};
+// While nothing changes, only the deadlines of the subscriptions need a pass.
+constexpr Milliseconds kIdleScanInterval{500};
 // Longer than an election.
 constexpr Milliseconds kBarrierTimeout{2'000};
 // Watchers that become runnable all at once would delay every thread of a push. At this rate they
@@ -119,13 +121,16 @@ std::shared_ptr<ChangeNotifier::Subscription> ChangeNotifier::add_subscription(
   return subscription;
 }
 
-std::vector<std::shared_ptr<ChangeNotifier::Subscription>> ChangeNotifier::list_subscriptions(
-    const std::stop_token& stop_token) {
+bool ChangeNotifier::collect_subscriptions(const std::stop_token& stop_token) {
   std::unique_lock lock(mutex_);
   subscription_added_.wait(
       lock, stop_token, [&] { return !subscriptions_.empty() || !added_subscriptions_.empty(); });
+  const bool has_new_subscription = !added_subscriptions_.empty();
   std::ranges::move(std::exchange(added_subscriptions_, {}), std::back_inserter(subscriptions_));
-  lock.unlock();
+  return has_new_subscription;
+}
+
+std::vector<std::shared_ptr<ChangeNotifier::Subscription>> ChangeNotifier::list_subscriptions() {
   std::vector<std::shared_ptr<Subscription>> held;
   std::erase_if(subscriptions_, [&](const std::weak_ptr<Subscription>& entry) {
     std::shared_ptr<Subscription> subscription = entry.lock();
@@ -154,11 +159,17 @@ bool ChangeNotifier::check_is_current() {
 // A watcher that is not waiting is skipped. If it thereby misses a change, its position is below
 // `scanned_position_` in a later pass, which wakes it.
 void ChangeNotifier::signal_watchers(const std::stop_token& stop_token) {
-  const auto subscriptions = list_subscriptions(stop_token);
-  const bool is_current = subscriptions.empty() || is_draining() || check_is_current();
+  const bool has_new_subscription = collect_subscriptions(stop_token);
+  const bool is_current = subscriptions_.empty() || is_draining() || check_is_current();
   const bool wakes_all = !is_current || is_draining();
   const replication::StatePtr state = replica_.get_state();
   const Clock::time_point start_time = Clock::now();
+  if (!wakes_all && !has_new_subscription && state->get_last_id() == scanned_position_ &&
+      start_time < scan_deadline_) {
+    return;
+  }
+  scan_deadline_ = start_time + kIdleScanInterval;
+  const auto subscriptions = list_subscriptions();
   std::map<replication::RepositoryId, RecentChanges> changes_by_repository;
   size_t wakeup_count = 0;
   for (const std::shared_ptr<Subscription>& subscription : subscriptions) {
@@ -167,6 +178,7 @@ void ChangeNotifier::signal_watchers(const std::stop_token& stop_token) {
                                .first->second.may_match(subscription->patterns_);
     std::unique_lock lock(subscription->mutex_);
     if (!subscription->callback_) {
+      scan_deadline_ = start_time;
       continue;
     }
     WatchSignal& signal = subscription->signal_;

@@ -53,8 +53,9 @@ class ChangeNotifier {
                                                  std::vector<std::string> patterns);
 
  private:
-  // Waits until there is one.
-  std::vector<std::shared_ptr<Subscription>> list_subscriptions(const std::stop_token& stop_token);
+  // Waits until there is one. Returns whether any is new.
+  bool collect_subscriptions(const std::stop_token& stop_token);
+  std::vector<std::shared_ptr<Subscription>> list_subscriptions();
   void signal_watchers(const std::stop_token& stop_token);
   // Passes a read barrier, unless the last one is recent.
   bool check_is_current();
@@ -69,6 +70,7 @@ class ChangeNotifier {
   // Used by `task_` only.
   std::vector<std::weak_ptr<Subscription>> subscriptions_;
   uint64_t scanned_position_ = 0;  // The last id of the previous pass's state.
+  Deadline scan_deadline_;         // A pass before it is skipped if the state has not changed.
   Deadline barrier_deadline_;
 
   PeriodicTask task_;
