@@ -17,11 +17,12 @@ constexpr size_t kSmallProbeCount = 2;
 }  // namespace
 
 size_t TransferWindow::update(const Sample& sample) {
-  if (sample.has_waiters) {
+  // A probe may empty the queue. It must still be judged, or the limit would never fall again.
+  if (sample.has_waiters || phase_ == Phase::settling || phase_ == Phase::probing) {
     advance_phase(sample);
   } else {
     phase_ = Phase::idle;
-    set_limit(std::max(std::min(limit_, sample.running_count), limit_ - 1 - limit_ / 32));
+    set_limit(limit_ - 1 - limit_ / 32);
   }
   return limit_;
 }

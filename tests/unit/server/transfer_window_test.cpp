@@ -31,6 +31,8 @@ class TransferWindowTest : public testing::Test {
       sample_.sent_bytes += static_cast<uint64_t>(1e8 * share * noise_(random_));
       const size_t limit = window_.update(sample_);
       sample_.running_count = do_responses_end ? limit : std::max(limit, sample_.running_count);
+      sample_.has_waiters = request_count_ > sample_.running_count;
+      sample_.running_count = std::min(sample_.running_count, request_count_);
       outcome.link_share += share / step_count;
       outcome.mean_count += 1.0 * sample_.running_count / step_count;
     }
@@ -39,6 +41,7 @@ class TransferWindowTest : public testing::Test {
 
   TransferWindow window_{kMinCount, kMaxCount};
   TransferWindow::Sample sample_{.running_count = kMinCount, .has_waiters = true};
+  size_t request_count_ = SIZE_MAX;  // Running or waiting.
   std::mt19937 random_{1};
   std::uniform_real_distribution<double> noise_{0.85, 1.15};
 };
@@ -52,6 +55,13 @@ TEST_F(TransferWindowTest, GrowsUntilSlowClientsFillTheLinkAndShrinksAfterThem) 
   const Outcome slow_clients = simulate(1min, /*saturating_count=*/300);
   EXPECT_GT(slow_clients.link_share, 0.9);
   EXPECT_LT(slow_clients.mean_count, 450);
+  simulate(20s, /*saturating_count=*/2);
+  EXPECT_LT(simulate(10s, /*saturating_count=*/2).mean_count, 1.5 * kMinCount);
+}
+
+TEST_F(TransferWindowTest, ShrinksAlthoughItHasAdmittedEveryRequest) {
+  request_count_ = 200;
+  simulate(10s, /*saturating_count=*/300);
   simulate(20s, /*saturating_count=*/2);
   EXPECT_LT(simulate(10s, /*saturating_count=*/2).mean_count, 1.5 * kMinCount);
 }
@@ -70,6 +80,7 @@ TEST_F(TransferWindowTest, KeepsItsBounds) {
   sample_.running_count = 0;
   size_t limit = 0;
   for (int step = 0; step < 200; ++step) {
+    sample_.time += kInterval;
     limit = window_.update(sample_);
   }
   EXPECT_EQ(limit, kMinCount);
