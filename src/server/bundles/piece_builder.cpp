@@ -1,11 +1,18 @@
 #include "server/bundles/piece_builder.h"
 
+#include <numeric>
+
 #include "platform/threads.h"
 #include "server/native/record_encoder.h"
 #include "util/blocking.h"
 #include "wire/delta_group.h"
 
 namespace weir::server {
+namespace {
+
+constexpr uint64_t kRecordOverheadBytes = 128;
+
+}  // namespace
 
 // Counts as a running build, except while its thread is in a BlockingScope. It then resumes without
 // waiting, since the thread may hold a lock that the running builds need.
@@ -48,21 +55,25 @@ Bytes PieceBuilder::build_piece(const Repository& repository, const storage::Obj
   const std::vector<ChangedBlob> blobs = key.list_blobs(reader, differ);
   caches_.filler.fill_records(repository, reader, blobs, std::nullopt);
 
-  Bytes records;
+  // Growing the piece would copy it and fault in each page twice, and unused capacity is free.
+  Bytes piece = wire::encode_records_header(reader.get_algorithm());
+  piece.reserve(std::transform_reduce(
+      blobs.begin(), blobs.end(), piece.size(), std::plus(),
+      [](const ChangedBlob& blob) { return blob.size + kRecordOverheadBytes; }));
+  Bytes records_with_bases;
   absl::flat_hash_set<std::pair<git::ObjectId, git::ObjectId>> written;
   for (const ChangedBlob& blob : blobs) {
     if (!written.emplace(blob.id, blob.base_id).second) {
       continue;
     }
     // On an edge, the filler has cached every delta.
-    if (is_record_cached(blob) || caches_.records.contains(repository.get_id(), blob)) {
-      records += *caches_.records.get_record(repository.get_id(), reader, blob);
-    } else {
-      records += encode_record(reader, blob.id, blob.base_id);
-    }
+    const bool is_cached =
+        is_record_cached(blob) || caches_.records.contains(repository.get_id(), blob);
+    const Bytes record = is_cached ? *caches_.records.get_record(repository.get_id(), reader, blob)
+                                   : encode_record(reader, blob.id, blob.base_id);
+    (blob.base_id.is_zero() ? piece : records_with_bases) += record;
   }
-  Bytes piece = wire::encode_records_header(reader.get_algorithm()) +
-                wire::group_deltas(reader.get_algorithm(), records);
+  piece += wire::group_deltas(reader.get_algorithm(), records_with_bases);
   build_seconds_.Observe(get_seconds_since(start_time));
   return piece;
 }
