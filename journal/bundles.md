@@ -68,6 +68,11 @@ With a warm cache that holds the merge, bundles gain a whole-tree agent nothing:
 | Sync of 300 commits | 0.21 to 0.23; 0.12 to 0.13; 0.50; 7 | 0.21 to 0.22; 0.10 to 0.14; 0.50; 5 |
 | Sync of the merge | 3.2 to 3.5; 3.3 to 3.7; 95.7; 92 | 3.0 to 3.2; 3.4 to 3.9; 95.6; 214 |
 | Clone, with the second cut | 3.5; 1.4 to 1.7; 291; 103 | 3.8 to 4.0; 2.4 to 2.6; 291; 624 |
+| Clone, with the third cut; three runs | 3.5 to 4.2; 1.6 to 2.0; 291; 103 | 3.8 to 3.9; 2.4 to 3.1; 291; 247 |
+| Clone, after the builder stopped copying whole blobs three times; not alternating | | 3.6 to 4.0; 2.0 to 2.2; 291; 247 |
+
+**The first clone of a snapshot costs the nodes about 0.5 CPU-s more** for 291 MB, since they also hash and write each piece. Its wall time was 3.3 to 4.8 s with slices and
+3.5 to 7.6 s with bundles, on cores that other work shared, so that it is no slower is not shown. Sending a new piece before it is hashed and stored would take that work out of the wait.
 
 **Hosts.** Four `--agent` workspaces of `full`, 1 to 900 commits behind the merge, synced at once with transfer between hosts. Each received 96 to 99 MB in all, and the nodes
 sent 103 MB: 96.9 to the first, and 0.9, 0.9 and 4.6 to the others, for their own intervals.
