@@ -7,13 +7,17 @@
 #include "server/repository/branch_index.h"
 #include "server/repository/catalog_wait.h"
 #include "server/repository/reader_grace_period.h"
+#include "util/blocking.h"
 #include "util/outage.h"
+#include "util/retry.h"
 
 namespace weir::server {
 namespace {
 
 // Without a quorum, a read of present objects waits this long once, and then goes on.
 constexpr Milliseconds kCatalogCheckTimeout{3000};
+constexpr Milliseconds kCatalogUpdateTimeout{500};
+constexpr Milliseconds kCatalogPollInterval{2};
 
 bool has_all_objects(const storage::ObjectReader& reader, std::span<const git::ObjectId> ids) {
   return std::ranges::all_of(reader.find_all(ids), &std::optional<storage::Ordinal>::has_value);
@@ -103,6 +107,17 @@ storage::ObjectReader Repository::open_reader(std::span<const git::ObjectId> ids
   if (is_catalog_outdated() && run_unless_unreadable(apply_known_catalog)) {
     reader = objects_.open_reader();
   }
+  if (has_all_objects(reader, ids)) {
+    return reader;
+  }
+  // After a ref read, the objects are usually in tails that this edge is still downloading. A
+  // barrier would be followed by the same wait.
+  if (const replication::RepositoryRecord record = get_latest_record();
+      !is_voter() && !has_catalog(record)) {
+    const BlockingScope blocking;
+    poll_until([&] { return has_catalog(record); }, kCatalogUpdateTimeout, kCatalogPollInterval);
+  }
+  reader = objects_.open_reader();
   return has_all_objects(reader, ids) ? reader : read_snapshot().objects;
 }
 
