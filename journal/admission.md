@@ -25,11 +25,64 @@ assumed a storm of a few seconds:
 | Long syncs and false ages | Every 16th slot goes to the longest wait. In a model that moves the median from 0.50 to 0.52 of the last | A quantum of bytes needs state for each sync, or trust |
 | Watches | The same suspension. Heartbeats are keepalives, so they wake no worker | One thread that writes all frames would block on a watcher that does not read |
 
+## Measured
+Three voters shared two cores, in one network namespace, with TLS. `tc` capped each voter's port at 400 Mbit/s, with a queue of 200 ms. Light agents shared two other cores in one process. Each used the
+real transport with 16 threads, read the ref, and fetched and discarded the plan and checkout slices of a merge (`full` with 9,000 files): 11.2 MB in 37 requests. Two probes pushed and read a ref
+three times a second, each on a new connection. **The machine was overloaded throughout** (a load of 100 to 570 on 32 cores), so trust counts and ratios more than latencies. Each row is one storm.
+
+| 200 agents; the links need 15.6 s | p99 over that | p50 over p99 | Connections for each agent | Threads of a voter | Ref read p50, p90, s | Push p50, p90, s |
+|---|---|---|---|---|---|---|
+| 0.5.0 | 1.80 | 0.89 | 32† | 1,149 | 0.18, 3.0 | 1.1, 5.1 |
+| | 1.47 | 0.97 | 27† | 776 | 0.23, 1.4 | 0.46, 1.5 |
+| Suspension, the window, and a limit for each node; ordered by age | 1.22 | 0.80 | 11† | 351 | 0.58, 2.3 | 0.81, 1.3 |
+| | 1.30 | 0.81 | 13† | 357 | 0.69, 2.8 | 0.93, 2.7 |
+| | 1.22 | 0.90 | 12 | 433 | 0.50, 2.6 | 1.5, 2.6 |
+| Ordered by the stated start, and no extra connections for distance | 1.09 | 0.66 | 4.4 | 205 | 0.18, 0.62 | 0.29, 0.51 |
+| | 1.22 | 0.83 | 7.4 | 327 | 0.39, 2.0 | 0.45, 2.1 |
+| | 1.19 | 0.84 | 8.1 | 361 | 0.33, 2.1 | 0.67, 1.0 |
+| | 1.23 | 0.74 | 7.3 | 316 | 0.43, 2.0 | 0.63, 1.0 |
+| **Every probe is judged** | 1.16 | 0.64 | 3.9 | 162 | 0.23, 0.49 | 0.33, 0.76 |
+| | 1.13 | 0.70 | 5.9 | 303 | 0.28, 0.80 | 0.39, 0.85 |
+| | 1.20 | 0.68 | 4.4 | 221 | 0.24, 0.79 | 0.35, 1.1 |
+
+† These agents remembered no nodes, so four of the connections discovered them and measured distances. The three parts of the first step were not measured apart.
+
+| The last version, other storms | p99 over the links' time | p50 over p99 | Connections | Threads | Ref read | Push |
+|---|---|---|---|---|---|---|
+| **600 agents**; 46.8 s | **1.05** | **0.55** | **4.0** | 280 | 0.14, 0.25 | 0.20, 0.39 |
+| Links of 600, 400 and 200 Mbit/s | 1.18 | 0.66 | 5.5 | 271 | 0.19, 1.4 | 0.31, 0.79 |
+| Beside 90 clones by Git's protocol that read nothing or 32 KB a second | 1.08 | 0.62 | 4.9 | 263 | 0.17, 0.58 | 0.24, 1.2 |
+| Agents of 0.5.0 | 1.85 | 0.92 | 32† | 961 | 0.22, 1.7 | 0.28, 0.81 |
+
+No sync failed, and only the agents of 0.5.0 were refused: 12 times each, where nodes of 0.5.0 had refused none, since they admitted nearly all. With 600 agents of 0.5.0 the load's process ran out of descriptors.
+
+The aims were 1.2, 0.6, four connections, 0.2 s for a ref read and 1 s for a push. The storm of 600 meets them but for the ref read. Its slowest ref read took 1.2 s, and its slowest push 0.98 s. With 200 agents the slowest took 1.6 to 3.3 s.
+
+- Handshakes and cold caches fill the first 2 to 4 s on these cores, which counts for more in a short storm.
+- 16 to 24 responses keep 0.5 to 2 MB in the link's queue. That is 10 to 40 ms for each of a ref read's round trips at this rate, and would be a tenth of that on a 4 Gbit/s link.
+
+| 8,500 watchers of one token on one node, default settings | Cores | Threads | Refused or closed |
+|---|---|---|---|
+| 0.5.0 | 1.32, for the 4,500 that it admits | 4,577 | 3,984 |
+| Suspended | 0.34, beside other load | 90 | 626 |
+| The notifier also skips its pass while nothing changes | 0.28 | 87 | 225 |
+
+The machine allows a node 9,000 connections. Above 7,875 it closes those that stall for 1 s, and the load's 8,500 handshakes shared two cores. That probably explains the closed ones; I did not confirm it. The load does not connect again, as `weir watch` does.
+
 ## Wrong guesses
 - **An age orders nothing in a storm.** The first version sent only the sync's age. The node subtracts it from the request's arrival, so the error is the request's delay, up to a
   second. The agents began within milliseconds, so each request drew a new rank: p50 was 0.80 to 0.90 of p99, no better than before. The client's wall clock gives one value for all requests and nodes.
 - **Distant clients need more connections.** I allowed four for each node above 60 ms. A saturated link and busy cores make every client look distant, as in [one-connection.md](one-connection.md).
   That gave 11 to 13 connections for each agent, and was removed. For the same reason a node ignores a connection's distance while a near client shows a queue.
+- **No waiter, nothing to decide.** At a storm's start, responses that wait for a peer release their slots, so one voter had admitted 188. Its next probe raised the limit above that, the queue was empty, and the window
+  stood still. That voter sent 120 to 150 responses at once to the end, and its clients saw no queue and opened more connections. Now a probe is always judged, and an unused limit decays.
+
+## Not done
+- Not measured: real machines, bundle pieces, distant clients, and a storm of stock Git. The rule for distant clients has no test.
+- Stock Git and requests above 64 KiB wait on a thread, and so does a queued TLS handshake.
+- A small transfer still waits at one node only, and offers itself to the others with a growing delay.
+- Agents behind a slow site's link hold slots against others of the same identity, until a probe admits a fast one.
+- Stock Git's shallow fetch still compares its trees for each request. A cache by pair of trees would miss, since a fleet's bases differ. The difference should be composed from the history index.
 
 ## The key exchange
 The test machine's OpenSSL configuration prefers P-384, at 3.8 ms a handshake against 0.7 for X25519. That order is an administrator's policy, and not OpenSSL's default, so Weir keeps following it.
