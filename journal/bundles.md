@@ -5,7 +5,7 @@ A node assembled each agent's checkout slices from memory caches: 36 to 50 CPU-m
 did not fit the caches cost six times as much, every node built the same deltas, and hosts shared bytes through a second planner.
 A simulation on real and generated histories had chosen the ranges: aligned power-of-two intervals by profile, at 1.0 to 1.2 times the direct difference.
 
-The last commit whose nodes serve both designs is 84b97372. The last client with slices is its ancestor 1e25d954.
+The last commit whose nodes serve both designs is 84b97372. The last client with slices is 2114a1cb; the clients with slices below were built from slightly earlier commits.
 
 ## Names: a key, with a digest beside it
 | Option | Verdict |

@@ -1,5 +1,7 @@
 # Short deltas in groups
 
+Superseded in part: groups are now in the pieces of [bundles](bundles.md), are larger, and name their bases.
+
 ## Problem
 After [tree edits](tree-edits.md), a storm agent's only bytes that are neither random nor needed ids were its 1,230 text deltas: 274 KB, which a zlib stream
 for each shrank to 266, and 55 KB of ids and headers. On three servers' links, 100 KB for each of 3,000 agents are 0.17 s.

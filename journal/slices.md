@@ -1,5 +1,7 @@
 # Slices, and what a node caches
 
+Superseded by [bundles](bundles.md), apart from the caches of diffs and records.
+
 ## Problem
 In a storm no two requests are alike: each agent has its own base and profile. The peer's response
 cache therefore never hits, and it spends 3 CPU-seconds and 249 MB on each checkout of the whole merge.
