@@ -40,6 +40,20 @@ The rules start at format level 6, so a cluster with a voter of 0.5.0 uses propo
   probe succeeds. That lags by up to 2.4 s, and no safety rests on it.
 - **A barrier showed a slow disk,** to edges and to `/readyz`. See [few-steps.md](few-steps.md#a-slow-disk).
 
+## Measured
+
+Three voters with TLS and tokens, with a delay added to every sync. One run of each on a machine with a load average above 100, both releases at the same time. The submit includes the gains of [few-steps.md](few-steps.md).
+
+| | 0.5.0 | Now |
+|---|---|---|
+| `weir submit`, syncs of 20 ms, 4 commands | 0.98 to 1.11 s | 0.21 to 0.32 s |
+| `git ls-remote`, syncs of 200 ms, 5 commands | Not run | 0.03 s |
+| The same, for 25 s after those became 1 s, with no write | Not run | 0.02 to 0.04 s in 19 of 20; one took 5.1 s |
+| The same, 15 to 55 s after a jump from 20 ms to 1 s that followed submits | None of 5 within 8 s | **None of 5 within 8 s** |
+
+The last row is a miss, and was not traced. By reading, the probe's 2 s end before a proposal that takes several syncs, its abandoned proposals queue ahead of the next, and a voter whose probe fails gives no staged head.
+The 5.1 s would be the same, until one success extended the timeout. The next step is a sign of a quorum that needs no sync, such as a member that knows its leader.
+
 ## Limits
 
 - A read that meets a write in progress still waits until the own member has that entry, and so for its syncs.
