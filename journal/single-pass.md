@@ -70,6 +70,8 @@ Opening and reading the uncached old files had a quarter of the samples.
 That run also showed a fault of the new sources: most agents downloaded the merge twice. By reading, the source of slices decided before its plan not to use other hosts, the node's advice to use them came with the plan's response,
 and the slices were then prefetched from hosts and also requested from the nodes. The source of bundles, which has replaced it, always asks the hosts first.
 
+With bundles and the hint, one storm took 59 s, 7.0 CPU-seconds and 155 MB, against the floor's 42 s and 4.8 on the same machines. Each agent received 98 MB. The stored pieces of bundles were not mapped yet.
+
 ## What stands between this and the floor
 The target was 1.5 times the floor's CPU time, and it is missed: `fleet one-agent` measured 2.88 CPU-seconds against 1.26 in one run. In a profile of `full`, the work that the floor also does has 56% of the samples, which would be 1.8 times. The rest:
 
