@@ -148,6 +148,17 @@ def test_revision_may_contain_slashes_and_a_full_name_is_unambiguous(empty_proje
     assert read_tar(project.get("archive/release/2.0.tar.gz").body) == [("file", False, b"branch")]
 
 
+def test_tag_of_a_blob_is_refused_as_a_revision(empty_project):
+    project = empty_project
+    project.origin.commit({"file": "1"})
+    project.origin.source.run("tag", "-m", "Tag", "inner", "main:file")
+    project.origin.source.run("tag", "-m", "Tag", "outer", "inner")
+    project.origin.source.run("push", "-q", "--tags", project.origin.url)
+    for path in ("raw/inner/file", "archive/outer.zip", "browse/v1/changes/main?base=outer"):
+        response = project.get(path)
+        assert response.status == 404 and "is a blob or a tag of one" in response.text
+
+
 def test_absent_content_is_named(project):
     causes = {
         "raw/absent/README": "does not start with a branch",

@@ -27,9 +27,11 @@ std::vector<std::string_view> list_candidate_names(std::string_view location, bo
 }
 
 git::ObjectId get_root_tree(const git::ObjectSource& objects, const git::ObjectId& id) {
-  // peel_to_tree() would read a blob whole.
-  if (objects.find_type(id) == git::ObjectType::blob) {
-    throw Error(ErrorCode::not_found, "{} is a blob; expected a commit, a tag or a tree", id);
+  // peel_to_tree() would read a blob whole, also one that a tag names.
+  if (objects.find_type(id) == git::ObjectType::blob ||
+      git::peel_tags(objects, id).type == git::ObjectType::blob) {
+    throw Error(ErrorCode::not_found, "{} is a blob or a tag of one; expected a commit or a tree",
+                id);
   }
   return git::peel_to_tree(objects, id);
 }
