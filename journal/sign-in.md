@@ -41,6 +41,8 @@ same thread's next TLS call would read, so the queue is cleared.
   needed no new command, and takes GUIDs and distinguished names. The first version refused the latter, as their commas looked like a list.
 - **State size.** Only the claim's groups that some group names are stored: one name in place of 200 in the benchmark. The price is that a new mapping counts from the next renewal.
 - **Strangers.** A provider with public registration would let anybody take a name and read `/metrics`. An account in no group is refused.
+- **A foreign server can name our client.** A review found that it then receives ID tokens that the real cluster accepts. The device flow has no redirect address to bind them to a server. `weir login` refuses a client id that a stored
+  login uses for another cluster. It ignores the issuer, since a foreign issuer can list the genuine endpoints. A first sign-in stays unprotected; closing that needs a provider that binds the audience to the server's URL (RFC 8707).
 - **The purge trusts a clock.** The cluster's time can be wrong for a while, and an erased token does not come back. The purge uses the earlier of the time now and the time that it sampled a delay ago.
 - **Rotating refresh tokens.** A provider ends the session when it sees a refresh token twice, and a workspace runs several processes. They renew under a file lock, and store the new refresh token before the
   exchange, which may fail.

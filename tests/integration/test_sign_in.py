@@ -75,8 +75,8 @@ class Machine:
     def get_caller(self, **options):
         return json.loads(self.run_weir("--json", "whoami", self.url, **options).stdout)
 
-    def log_in(self):
-        command = [find_program("weir"), "login", self.url]
+    def log_in(self, *options):
+        command = [find_program("weir"), "login", self.url, *options]
         pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True}
         with subprocess.Popen(command, env=make_environment(self.env), **pipes) as process:
             try:
@@ -154,6 +154,21 @@ def test_logout_revokes_both_tokens_and_restores_the_git_configuration(studio, m
     wait_until_refused(studio, token)
     login_file.write_bytes(leaked_login)
     assert "invalid_grant" in machine.run_weir("whoami", check=False).stderr
+
+
+def test_login_refuses_an_unknown_server_that_names_the_client_of_another_login(studio, machine):
+    machine.log_in()
+    request_counts = studio.provider.run_action("get_request_counts")
+    # The client cannot tell an edge from a foreign server, since only the voters are listed.
+    machine.url = studio.cluster.edges[0].url
+    refusal = machine.run_weir("login", machine.url, check=False)
+    assert refusal.returncode == ACCESS_DENIED
+    assert f"could act as you at {studio.cluster.nodes[0].url}" in refusal.stderr
+    device_flow_count = studio.provider.run_action("get_request_counts")["/device/auth"]
+    assert device_flow_count == request_counts["/device/auth"]
+    assert machine.log_in("--trust").returncode == 0
+    machine.url = studio.cluster.voters[1].url
+    assert machine.log_in().returncode == 0
 
 
 def test_damaged_login_names_the_remedy(machine):
