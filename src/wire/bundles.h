@@ -24,7 +24,8 @@ struct BundleRequest {
   std::optional<git::ObjectId> target_commit;
   // The plan also has that single bundle if the shared ones hold more blobs than this.
   uint64_t max_blob_count = 0;
-  // The node answers once the first pieces of this count have been built, and so have digests.
+  // The node first gets those of this many leading pieces that it lacks, so that they have digests.
+  // It gets only a few for one request, so a client that needs more asks again.
   uint64_t min_digest_count = 0;
   // The plan may hold its smallest pieces, up to this size in all, which saves their requests.
   uint64_t max_inlined_bytes = 0;

@@ -97,6 +97,16 @@ def test_a_plan_waits_only_for_the_digests_that_it_asks_for(start_cluster, sourc
     assert all(client.check_move("old", "merge", min_digest_count=99).digests_by_key.values())
 
 
+def test_one_request_for_digests_builds_at_most_eight_pieces(git, start_cluster, tmp_path):
+    source = git.init(tmp_path / "source")
+    source.commit_files({f"{index % 12}/{index}": f"{index:250000}" for index in range(12 * 9)})
+    client = publish(source, start_cluster(voters=1), "main")[0]
+    for expected_count in (8, 12):
+        plan = client.request_plan(None, "main", min_digest_count=1 << 60)
+        assert sum(map(bool, plan.digests_by_key.values())) == expected_count
+        assert client.node.get_metric(BUILT_PIECES) == expected_count
+
+
 def test_the_smallest_pieces_come_with_the_plan(cluster, source):
     client = publish(source, cluster)[0]
     for _ in ("built", "stored"):

@@ -11,6 +11,9 @@ namespace {
 
 // The pieces that one request loads at once. Most loads are waits for other nodes.
 constexpr size_t kLoadThreadCount = 8;
+// The pieces that one request loads only for their digests. It holds no admission slot meanwhile,
+// and does not notice that its client has left.
+constexpr size_t kMaxAwaitedDigestCount = kLoadThreadCount;
 constexpr uint64_t kMaxInlinedBytes = kMebibyte;
 
 // As for a piece of deltas or of compressed text.
@@ -58,11 +61,15 @@ uint64_t complete_plan(PieceSupplier& supplier, Repository& repository,
     is_small[index] = true;
   }
   std::vector<size_t> missing;
+  size_t awaited_count = 0;
   for (size_t index = 0; index < plan.pieces.size(); ++index) {
     wire::BundlePiece& piece = plan.pieces[index];
     piece.digest = supplier.find_digest(repository, piece.key);
-    if (piece.digest.empty() && (is_small[index] || index < request.min_digest_count)) {
+    const bool is_awaited =
+        index < request.min_digest_count && awaited_count < kMaxAwaitedDigestCount;
+    if (piece.digest.empty() && (is_small[index] || is_awaited)) {
       missing.push_back(index);
+      awaited_count += is_small[index] ? 0 : 1;
     }
   }
 
