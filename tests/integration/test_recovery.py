@@ -202,6 +202,7 @@ def test_an_edge_serves_new_objects_after_an_undeclared_rollback(start_cluster, 
     voter.start()
     for index in range(3):
         push_change(url, f"refs/heads/lost-{index}", b"lost %d" % index)
+    edge.wait_until_ready()  # If it lagged when the voter stopped, it starts again by itself.
     git.clone(cluster.get_url(name, 1), tmp_path / "before")
     voter.stop()
     edge_sequence = edge.get_metric("weir_log_applied_sequence")

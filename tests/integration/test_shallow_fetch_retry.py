@@ -6,7 +6,11 @@ from support.metering_proxy import ScriptedProxy
 
 @pytest.mark.parametrize(
     "message",
-    [b"the node is overloaded [overloaded]", b"no quorum [unavailable]", b"no intact copy [corruption]"],
+    [
+        b"the node is overloaded [overloaded]",
+        b"no quorum [unavailable]",
+        b"no intact copy [corruption]",
+    ],
 )
 def test_a_shallow_fetch_is_repeated_after_an_error_on_the_side_band(cluster, origin, message):
     origin.commit({"file": "1"})
