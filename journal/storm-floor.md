@@ -37,8 +37,8 @@ Two two-core VMs with 8 GB and 15 agents each, preset `full`. The file system is
 - **Wrong guess:** I expected 1.2 CPU-seconds and the network, as for a lone agent. Fifteen trees have 8.5 GB, so most bases are not in memory, and three quarters of the CPU time is the kernel's:
   one request to read each file and one to write it, page reclaim, and faults on pages that the hypervisor had taken back (14% of the samples were in the copy out of the page cache).
 - Batched reads and the disk layout were changed together, so neither has a gain of its own. Together they cut a cold agent from 5.4 to 3.4 CPU-seconds.
-- In the runs of 46 to 59 s that had no profiler, the slow machine waited for its disk for 39 to 49% of the time, with the same CPU time as the other. The same machine was fast in the storm between two such runs. The disks are shared with other tenants,
-  so the floor's p99 on many machines will be a slow disk's, and its median says more about the program. One run each cannot separate the flush's variants from that noise.
+- In the runs of 46 to 59 s that had no profiler, the slow machine waited for its disk for 39 to 49% of the time, with the same CPU time as the other. The same machine was fast in the storm between two such runs. The disks are probably shared,
+  so one run each cannot separate the flush's variants from that noise. On [200 machines](storm-table.md#3000-agents) the last tenth hardly waited for its disks, and the floor took 5.0 to 5.1 CPU-seconds an agent with all of its bytes on the link.
 - New files cost more than they save. Delayed allocation would merge their writes, but freeing the old inodes took 16% of the samples and creating new ones 12%, and the machine was idle for 12%.
 
 Not tried: multi-buffer SHA-1, kernel TLS, `O_DIRECT`, and running a machine's agents one after another. Nobody but its author has tried to make this floor faster yet.

@@ -96,3 +96,126 @@ The first row is from another pair of VMs, whose floor is in [the floor's journa
 - With 51611628 most agents downloaded the merge twice: from their peers, and then again from a voter. The client decided whether to share before it asked for the plan, and the site's advice arrives with the plan.
   No test had compared the bytes, since the files were right. At 3,000 agents that would have been 280 GB from the voters. Bundles replaced that code.
 - Two changes lie between the last two builds, so neither has a gain of its own here.
+
+### 3,000 agents
+Commit e5d0b3d3 on 200 two-core VMs with 15 agents each, three 8-core voters and an observer, with TLS. The plan was `--merges 4` of `full` with seed 5201, and the options were `--site NETWORK --agent-workspaces --force --copy-clones`.
+Each agent has its own base and host store, writes 40,000 to 40,117 files of about 515 MB, and receives 90 to 98 MB. The branch was pushed 10 s before its merge, and nothing was fetched ahead. No sync failed, and every file was hashed.
+
+The order was Weir 1, Floor 1, Weir 2, and so on, with another merge for each pair. Each side's storm follows the other's verification, so both read their bases from the disk.
+The rows "200" are a fourth merge with one agent on each machine, whose tree had been read just before. The floor's servers were 75 to 95% idle, or 58% with 32% stolen, and their rows are left out.
+
+Seconds until an agent has its tree. The limit is the floor's p99 for the same merge:
+
+| Run | Agents | Failed | p50 | p90 | p99 | Last | CPU time / cores | Limit | p99 / limit |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Floor 1 | 3,000 | 0 | 41.4 | 47.2 | 53.2 | 61.8 | 37.9 |  |  |
+| Weir 1 | 3,000 | 0 | 60.7 | 68 | 76.8 | 81.8 | 56.8 | 53.2 | 1.44 |
+| Floor 2 | 3,000 | 0 | 41.3 | 47.4 | 55.5 | 65 | 38 |  |  |
+| Weir 2 | 3,000 | 0 | 66.1 | 74 | 85.2 | 92.7 | 61.4 | 55.5 | 1.53 |
+| Floor 3 | 3,000 | 0 | 41.1 | 46.8 | 54 | 62 | 37.5 |  |  |
+| Weir 3 | 3,000 | 0 | 70.6 | 78.9 | 96.9 | 101 | 64.9 | 54 | 1.79 |
+| Floor, 200 | 200 | 0 | 1.98 | 2.5 | 3.03 | 3.21 | 1.69 |  |  |
+| Weir, 200 | 200 | 0 | 3.94 | 4.69 | 6.1 | 6.5 | 2.7 | 3.03 | 2.02 |
+
+Seconds until a phase had ended for 50% / 90% / all agents:
+
+| Run | `history` | `plan` | `blobs` | `inspect` | `files` | `flush` | `index` | `clean` |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Floor 1 |  |  |  |  | 40.7 / 46.6 / 61.7 | 41.1 / 46.9 / 61.7 |  |  |
+| Weir 1 | 1.4 / 1.8 / 2.2 | 5.9 / 12.7 / 33.1 | 26.7 / 31.6 / 41.7 | 30.2 / 38.4 / 51.8 | 57.1 / 65.0 / 81.2 | 59.1 / 66.8 / 81.2 | 59.3 / 67.0 / 81.4 | 60.2 / 67.7 / 81.6 |
+| Floor 2 |  |  |  |  | 40.0 / 46.6 / 64.6 | 41.2 / 47.3 / 64.6 |  |  |
+| Weir 2 | 1.1 / 3.6 / 4.7 | 6.0 / 11.2 / 34.6 | 27.1 / 31.1 / 42.9 | 33.0 / 39.0 / 53.7 | 61.9 / 70.6 / 86.0 | 64.1 / 72.0 / 89.3 | 64.4 / 72.4 / 89.9 | 65.6 / 73.5 / 92.2 |
+| Floor 3 |  |  |  |  | 40.3 / 45.8 / 61.9 | 41.0 / 46.7 / 61.9 |  |  |
+| Weir 3 | 2.4 / 4.5 / 5.6 | 7.4 / 12.3 / 38.0 | 30.2 / 34.1 / 46.7 | 36.5 / 41.9 / 62.7 | 66.9 / 75.7 / 99.6 | 68.7 / 76.8 / 99.7 | 69.1 / 77.2 / 100.0 | 70.0 / 78.3 / 100.9 |
+| Floor, 200 |  |  |  |  | 1.9 / 2.4 / 3.1 | 2.0 / 2.4 / 3.2 |  |  |
+| Weir, 200 | 0.1 / 0.4 / 0.5 | 0.5 / 0.7 / 0.8 | 2.4 / 2.8 / 4.5 | 2.5 / 2.8 / 4.6 | 3.8 / 4.5 / 6.2 | 3.8 / 4.5 / 6.2 | 3.8 / 4.6 / 6.3 | 3.9 / 4.6 / 6.3 |
+
+The machines' time until p90, or until their own end:
+
+| Run | Machines | User | Kernel | Stolen | Disk wait | Idle | Disk busy | MB/s received | MB/s sent | MB/s read | MB/s written |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Floor 1 | Agents | 14% | 75% | 9% | 2% | 0% | 96% | 35 | 34.2 | 194 | 226 |
+| Weir 1 | Agents | 22% | 68% | 8% | 1% | 2% | 43% | 23.7 | 23.8 | 132 | 156 |
+| Weir 1 | Server 0 | 4% | 8% | 11% | 0% | 77% | 5% | 0.303 | 3.4 | 0.0209 | 0.656 |
+| Weir 1 | Server 1 | 3% | 8% | 35% | 1% | 54% | 14% | 0.26 | 2.48 | 0.0132 | 0.643 |
+| Weir 1 | Server 2 | 4% | 5% | 1% | 0% | 89% | 2% | 0.545 | 2.92 | 0.0113 | 0.654 |
+| Floor 2 | Agents | 13% | 75% | 9% | 2% | 1% | 98% | 32.4 | 31.7 | 189 | 224 |
+| Weir 2 | Agents | 20% | 69% | 8% | 1% | 2% | 45% | 20.5 | 20.5 | 131 | 142 |
+| Weir 2 | Server 0 | 4% | 7% | 3% | 0% | 85% | 3% | 1.16 | 6.84 | 0.0468 | 1.79 |
+| Weir 2 | Server 1 | 3% | 6% | 6% | 0% | 85% | 3% | 0.505 | 6.46 | 0.0882 | 2.07 |
+| Weir 2 | Server 2 | 5% | 7% | 7% | 0% | 80% | 3% | 0.502 | 2.71 | 0.0283 | 2.14 |
+| Floor 3 | Agents | 14% | 75% | 10% | 1% | 1% | 99% | 36 | 35 | 187 | 228 |
+| Weir 3 | Agents | 20% | 67% | 8% | 1% | 3% | 42% | 20.9 | 21 | 123 | 136 |
+| Weir 3 | Server 0 | 4% | 7% | 7% | 0% | 81% | 3% | 1.02 | 9.06 | 0.0904 | 0.617 |
+| Weir 3 | Server 1 | 3% | 8% | 29% | 0% | 59% | 10% | 0.353 | 4.51 | 0.0318 | 0.614 |
+| Weir 3 | Server 2 | 5% | 8% | 14% | 0% | 73% | 6% | 0.446 | 3.61 | 0.046 | 0.613 |
+| Floor, 200 | Agents | 16% | 62% | 11% | 3% | 9% | 57% | 44.7 | 42.8 | 12.4 | 293 |
+| Weir, 200 | Agents | 19% | 45% | 8% | 2% | 27% | 22% | 22.9 | 22.7 | 10.8 | 156 |
+| Weir, 200 | Server 0 | 10% | 13% | 26% | 0% | 50% | 7% | 0.67 | 18.8 | 0.231 | 1.23 |
+| Weir, 200 | Server 1 | 4% | 8% | 11% | 0% | 76% | 5% | 1.04 | 13.6 | 0.0201 | 1.04 |
+| Weir, 200 | Server 2 | 6% | 7% | 1% | 0% | 86% | 5% | 0.793 | 19.2 | 0.104 | 1.05 |
+
+The machines that ended first and last, for each agent:
+
+| Run | Tenth | End, s | Calibration, ms | CPU-s | MB received | MB sent | Stolen | Disk wait | Idle | `history` | `plan` | `blobs` | `inspect` | `files` | `flush` | `index` | `clean` |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Floor 1 | First | 35.3 | 41.1 | 4.2 | 98.3 | 85.7 | 8% | 2% | 1% |  |  |  |  | 34.2 | 0.5 |  |  |
+| Floor 1 | Last | 50.7 | 50.3 | 5.8 | 97.2 | 100 | 12% | 1% | 0% |  |  |  |  | 49.6 | 0.2 |  |  |
+| Weir 1 | First | 55.3 | 41 | 6.59 | 98.3 | 108 | 8% | 1% | 2% | 1.2 | 4.4 | 18.7 | 3.6 | 22.2 | 2.0 | 0.3 | 0.8 |
+| Weir 1 | Last | 72.8 | 50 | 8.46 | 98.4 | 84.5 | 10% | 1% | 1% | 1.3 | 7.5 | 20.2 | 5.1 | 32.3 | 2.8 | 0.3 | 1.4 |
+| Floor 2 | First | 35.2 | 42.2 | 4.22 | 91.1 | 80.5 | 8% | 1% | 1% |  |  |  |  | 34.3 | 0.5 |  |  |
+| Floor 2 | Last | 51.5 | 47.3 | 5.76 | 90.6 | 92.6 | 14% | 2% | 1% |  |  |  |  | 50.2 | 0.8 |  |  |
+| Weir 2 | First | 59.6 | 42 | 7.11 | 91.3 | 101 | 7% | 1% | 2% | 1.7 | 3.7 | 18.4 | 5.3 | 25.0 | 1.3 | 0.4 | 1.0 |
+| Weir 2 | Last | 79.3 | 47.5 | 9.12 | 91.2 | 72.9 | 11% | 1% | 2% | 1.8 | 6.0 | 20.9 | 6.8 | 37.4 | 3.2 | 0.4 | 1.4 |
+| Floor 3 | First | 33.8 | 38.3 | 4.05 | 99.2 | 84.1 | 9% | 1% | 0% |  |  |  |  | 33.0 | 0.3 |  |  |
+| Floor 3 | Last | 49.9 | 50.2 | 5.59 | 98.6 | 101 | 13% | 2% | 1% |  |  |  |  | 48.6 | 0.9 |  |  |
+| Weir 3 | First | 64.1 | 41.5 | 7.52 | 100 | 120 | 7% | 1% | 4% | 2.3 | 4.3 | 21.0 | 5.8 | 25.7 | 1.3 | 0.4 | 1.0 |
+| Weir 3 | Last | 85.8 | 47.1 | 9.68 | 99.2 | 81.3 | 12% | 1% | 2% | 2.4 | 6.6 | 22.8 | 8.3 | 39.8 | 2.1 | 0.5 | 1.4 |
+| Floor, 200 | First | 1.59 | 39.6 | 2.58 | 90 | 81.7 | 8% | 3% | 9% |  |  |  |  | 1.5 | 0.0 |  |  |
+| Floor, 200 | Last | 2.78 | 47.3 | 3.87 | 90.3 | 91.5 | 22% | 2% | 7% |  |  |  |  | 2.7 | 0.0 |  |  |
+| Weir, 200 | First | 3.2 | 41.5 | 4.61 | 90.4 | 137 | 3% | 2% | 23% | 0.0 | 0.2 | 1.7 | 0.1 | 1.0 | 0.1 | 0.0 | 0.0 |
+| Weir, 200 | Last | 5.22 | 49.8 | 5.48 | 90.2 | 62 | 23% | 4% | 21% | 0.3 | 0.4 | 2.3 | 0.1 | 1.9 | 0.1 | 0.0 | 0.1 |
+
+Seconds for a request beside the storm, p50 / p99:
+
+| Run | Small push | Ref read | Blob read |
+| --- | --- | --- | --- |
+| Weir 1 | 0.191 / 0.48 | 0.00705 / 0.063 | 0.00371 / 0.0341 |
+| Weir 2 | 0.173 / 0.325 | 0.00568 / 0.0236 | 0.00307 / 0.0155 |
+| Weir 3 | 0.215 / 0.654 | 0.00821 / 0.077 | 0.00413 / 0.044 |
+| Weir, 200 | 0.202 / 0.366 | 0.00629 / 0.0361 | 0.00303 / 0.0156 |
+
+The whole machines' counters, for each agent:
+
+| Run | CPU-s | Memory, MB | MB read | MB written | Write requests | MB received | MB sent | Connections opened | Servers' MB sent | Servers' CPU-ms | Servers' connections |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Floor 1 | 5.07 | 33.7 | 544 | 634 | 24,168 | 97.7 | 97.8 | 5 | 0.357 | 20.5 | 1.04 |
+| Weir 1 | 7.59 | 124 | 549 | 654 | 24,224 | 98.4 | 98.8 | 30.1 | 0.229 | 71.5 | 2.37 |
+| Floor 2 | 5.09 | 31.1 | 532 | 633 | 25,213 | 90.6 | 90.6 | 5 | 0.424 | 24.8 | 1.04 |
+| Weir 2 | 8.22 | 121 | 591 | 642 | 24,278 | 91.6 | 91.9 | 30.7 | 0.439 | 78.6 | 3.31 |
+| Floor 3 | 5.01 | 33.6 | 517 | 633 | 26,009 | 99 | 99 | 5 | 0.292 | 21.5 | 1.03 |
+| Weir 3 | 8.69 | 124 | 594 | 656 | 24,502 | 99.9 | 100 | 36.3 | 0.503 | 94.1 | 3.45 |
+| Floor, 200 | 3.39 | 28.6 | 25.9 | 617 | 26,022 | 90.3 | 89 | 5 | 1.65 | 24.8 | 1.09 |
+| Weir, 200 | 5.44 | 103 | 44 | 634 | 24,439 | 90.2 | 89.6 | 29.1 | 1.3 | 121 | 5.62 |
+
+Before the clock starts, the branch's push takes 3.5 to 4.6 s (13.5 s before the storm of 200), and the merge's 0.2 s. The voters build the bundles meanwhile; the floor's servers take about 5 s to build their streams.
+The servers' counters include the observer's pushes and the polls, and in the floor's rows the idle voters on the same machines.
+
+### What binds now
+1. **The agents' cores.** They are idle for 2 to 3% of the time, and two thirds of it is the kernel's. The voters send 0.2 to 0.5 MB for each agent, under 0.6% of the bytes, and are mostly idle. Distribution among 3,000 hosts is not the limit:
+   two machines took 50 and 59 s with a slightly earlier build, and the median agent of 200 machines 61 to 71 s.
+2. **Weir needs 1.5 to 1.7 times the floor's CPU time,** and p99 is 1.44, 1.53 and 1.79 times the floor's. It writes 1.01 to 1.04 times the floor's bytes, with as many requests.
+   Half of the agents have spent 27 to 30 s when they have their bytes, and write no file before that; the floor's disk is busy throughout, and Weir's for 43% of the time. Serving others, the tunnel and the plan are in those seconds. This run had no profile that divides them.
+3. **The floor itself is 54 s at p99, and not the 20 to 30 s that were estimated,** because of the cold bases and the cost of a disk request on these VMs. So the ratio meets its target of 2, and the target's estimate of 50 s is below this floor.
+   With a cached tree and one agent a machine, the floor takes 3.0 s and Weir 6.1 s: 2.02 times, in one storm. There Weir's cores are idle for 27% of the time, since its phases follow each other.
+
+**Why the last were last.** They are slower machines. The last tenth needed 1.28 times the first tenth's CPU time for the same files, took 1.13 to 1.22 times as long for the fixed computation, and lost 10 to 12% of their time to the hypervisor, against 7 to 8%.
+They sent fewer bytes than the first tenth, and were as rarely idle. A machine's end in Weir's storm correlates with its end in the floor's (0.54 to 0.65). The tail from p90 to the last is 14 to 22 s, and the floor's 15 to 18 s.
+My guess from two machines, that the floor's p99 would be a slow disk's, was wrong here: the last tenth waited for the disk for 1 to 2% of the time.
+
+**Unexplained: each of Weir's storms was slower than the one before,** at 61, 66 and 71 s for half of the agents, while the floor stayed at 41 s. The CPU time rose from 7.6 to 8.7 s for each agent, `history` from 1.4 to 2.4 s, and the retries of all agents
+from 0 to 151 and 365. The workspaces and the cluster were not renewed between the storms, so state that accumulates in either is the first suspect. The bundles of earlier merges in the host stores, and a disk that is over 90% full, are candidates.
+
+Against 0.5.0's 351 s with default settings, the worst storm is 3.6 times as fast. That run was on other VMs of the same kind, with default workspaces and no site, so the gain belongs to the site, `--agent` and this release's code together.
+
+**Not run with this build:** a storm without a site, default workspaces, `art`, Git, a fault at the peak, 500 machines, and the other traffic of `fleet`. The time allowed for the machines was used up.
