@@ -174,6 +174,22 @@ TEST(SigningKeySetTest, SkipsKeysThatMustNotVerify) {
   }
 }
 
+TEST(SigningKeySetTest, AcceptsTrailingPaddingAndSkipsAKeyWithMisplacedPadding) {
+  const TestSigningKey key;
+  json key_set = json::parse(key.format_key_set());
+  auto& coordinate = key_set["keys"][0]["x"].get_ref<std::string&>();
+  coordinate += '=';
+  EXPECT_TRUE(SigningKeySet(key_set.dump()).verify_signature(key.sign_token()));
+  coordinate[1] = '=';
+  EXPECT_THAT([&] { return SigningKeySet(key_set.dump()); },
+              ThrowsError(ErrorCode::invalid_input, "no EC signing key"));
+}
+
+TEST(SignedTokenTest, RefusesMisplacedPadding) {
+  EXPECT_THAT([] { return SignedToken("e=AA.e30.AAAA"); },
+              ThrowsError(ErrorCode::unauthenticated, "not a signed JSON Web Token"));
+}
+
 TEST(SignedTokenTest, RefusesACriticalExtension) {
   EXPECT_THAT([] { TestSigningKey().sign_token(R"(["b64"])"); },
               ThrowsError(ErrorCode::unauthenticated, "crit"));

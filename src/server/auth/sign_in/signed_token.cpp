@@ -24,7 +24,11 @@ using KeyPointer = std::unique_ptr<cjose_jwk_t, decltype(&cjose_jwk_release)>;
 
 SignaturePointer import_signature(std::string_view text) {
   cjose_err error{};
-  SignaturePointer signature(cjose_jws_import(text.data(), text.size(), &error), cjose_jws_release);
+  SignaturePointer signature(nullptr, cjose_jws_release);
+  // RFC 7515 allows no padding, and a misplaced '=' fails an assertion in cjose's base64 decoder.
+  if (text.find('=') == std::string_view::npos) {
+    signature.reset(cjose_jws_import(text.data(), text.size(), &error));
+  }
   if (!signature) {
     throw Error(ErrorCode::unauthenticated, "the provider's token is not a signed JSON Web Token");
   }
@@ -45,6 +49,18 @@ bool has_header_field(cjose_jws_t& signature, const char* name) {
   return is_present;
 }
 
+// Returns the public members of `description` as JSON. Each value ends before its first '=',
+// because misplaced padding fails an assertion in cjose's base64 decoder.
+std::string format_public_key(const nlohmann::json& description) {
+  nlohmann::json public_key;
+  for (const char* name : {"kty", "crv", "x", "y", "n", "e"}) {
+    if (const std::string value = get_json_string(description, name); !value.empty()) {
+      public_key[name] = value.substr(0, value.find('='));
+    }
+  }
+  return public_key.dump();
+}
+
 // Returns null for a key that must not verify a signature.
 KeyPointer import_key(const nlohmann::json& description) {
   const std::string type = get_json_string(description, "kty");
@@ -52,7 +68,7 @@ KeyPointer import_key(const nlohmann::json& description) {
   KeyPointer key(nullptr, cjose_jwk_release);
   cjose_err error{};
   if ((type == "RSA" || type == "EC") && (use.empty() || use == "sig")) {
-    const std::string text = description.dump();
+    const std::string text = format_public_key(description);
     key.reset(cjose_jwk_import(text.data(), text.size(), &error));
   }
   if (key && type == "RSA" && cjose_jwk_get_keysize(key.get(), &error) < kMinRsaKeyBits) {
