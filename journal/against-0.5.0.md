@@ -1,0 +1,50 @@
+# Ordinary work against release 0.5.0
+
+The aim was that [bundles](bundles.md), [the single pass](single-pass.md), [admission](admission.md) and [the platform layer](platform.md) make a lone small sync, a cold clone and
+`git blame` no slower. The small sync and the blame are no slower, and the first clone of the preset `full` is level. Two figures of `common-paths` were slower in all three pairs of runs:
+`git add` by 25% and the clone of 100,000 tiny files by 6%. Their ranges overlap those of 0.5.0 narrowly, so three runs neither prove nor exclude a regression. Neither was profiled.
+
+Release 0.5.0 (51e6b297) and 090b4d88 alternated three times, 0.5.0 first, with no warm-up, on an otherwise empty VM with 32 vCPUs (AMD EPYC), ext4 and Git 2.39.5.
+Each used its own servers, client and harness, with three voters on loopback and no TLS. The tables list every run in order, in wall time.
+The second run of 0.5.0 waited 6.3 s for the host's CPUs and the others at most 1.5 s, which favours the new build in that pair.
+
+## `bench/run common-paths --git git --runs 1`
+
+| Milliseconds | 0.5.0 | New | Ratio of the medians |
+|---|---|---|---|
+| `git add` of 200 new files | 185, 267, 262 | 328, 367, 263 | **1.25** |
+| `weir clone` | 1,686, 1,641, 1,586 | 1,738, 1,681, 1,869 | **1.06** |
+| `git status` | 130, 139, 140 | 144, 131, 146 | 1.03 |
+| `weir sync` of 40,000 files | 1,223, 1,140, 1,299 | 1,265, 1,216, 1,188 | 0.99 |
+| 10,000 opens and reads of cached files in a mount | 1,948, 2,321, 2,147 | 2,100, 2,158, 2,088 | 0.98 |
+| `git commit` | 158, 155, 151 | 167, 151, 148 | 0.97 |
+| `git status` in a profile of 2,000 files | 42.2, 47.7, 49.0 | 44.6, 38.7, 50.1 | 0.94 |
+| `git ls-remote` | 18.9, 24.6, 22.0 | 19.2, 18.1, 17.8 | 0.82 |
+| A small `git push` | 41.0, 47.5, 46.5 | 36.4, 36.6, 40.9 | 0.79 |
+
+`git add` is one sample in each run, and took 183 to 342 ms in an earlier measurement of 0.5.0. The clone is one sample too; its pairs differ by 3%, 2% and 18%.
+
+## Small syncs, blame and cold clones
+
+A script that is not in the repository called the harness, with one new cluster for each run.
+
+| Milliseconds | 0.5.0 | New | Ratio of the medians |
+|---|---|---|---|
+| 10-file sync | 50.6, 54.9, 56.8 | 45.2, 45.9, 53.0 | 0.84 |
+| 10-file sync, agent | 55.5, 63.9, 66.1 | 51.7, 54.5, 59.5 | 0.85 |
+| `git blame` | 328, 315, 336 | 323, 314, 310 | 0.96 |
+| `git push` of `full` | 3,375, 3,617, 3,223 | 3,267, 2,799, 3,322 | 0.97 |
+| First clone | 1,252, 1,317, 1,302 | 1,308, 1,229, 1,340 | 1.00 |
+| Its sync across the merge | 1,598, 1,811, 1,763 | 1,716, 1,652, 1,774 | 0.97 |
+| Second clone | 1,054, 1,095, 1,112 | 1,049, 1,147, 1,075 | 0.98 |
+| Its sync across the merge | 1,438, 1,553, 1,545 | 1,677, 1,610, 1,483 | 1.04 |
+| Third clone, agent | 1,091, 1,195, 1,083 | 1,006, 1,046, 1,039 | 0.95 |
+| Its sync across the merge | 1,462, 1,922, 1,554 | 1,060, 1,274, 1,226 | 0.79 |
+
+- **The 10-file sync** uses the 2,000-file history of `small-sync`, with a push before each sync. A figure is the median of 21. Single syncs took 43 to 84 ms with 0.5.0 and 36 to 61 ms with the new build; an agent's took 48 to 88 and 46 to 72 ms.
+- **The blame** is that of `on-demand`, across 500 revisions, in a fresh clone with an empty host store. A figure is the median of seven, and each output was compared with the source's. Single commands took 303 to 359 and 291 to 347 ms.
+- **The clones** are of `bench/run generate --preset full --seed 5201`, at the commit before the 40,000-file merge, each with an empty host store. A figure is one sample, taken after `sync(2)`.
+  The first clone is the servers' first after the push; their files were still in the page cache. `weir verify --clean` passed after each sync across the merge.
+- **An agent** syncs with `--force --clean`. The new build clones it with `--agent`, which 0.5.0 lacks, so these rows compare two kinds of workspace.
+
+Not measured: a declared site, TLS, distant links, two cores, a tree of 2 million files, the cold clone of the preset `deep`, and one release's client against the other's servers.
