@@ -102,3 +102,13 @@ A known bug's script that passes is now listed and does not fail the run. The pr
 Levels 2 to 4 became read-only, as [level 1 did](format-level.md#level-1-became-read-only). That removed the second paths of restores, pin removals, locks and lock checks, and the rule that a voter without the
 confirmation routes agrees. Every `apply()` keeps its old effects, for the replay. Two things that looked removable stay: the route `restore-ref`, whose error a 0.5.0 client shows, and the supervisor's tolerance of status 404, which an edge
 at a former voter's URL gives too.
+
+## Whole runs
+
+On 32 cores, with a warm compiler cache, one run each. Release 0.5.0's `.ci/run` took 26 minutes, with fewer tests.
+
+| Run | Tests | Time |
+|---|---|---|
+| `.ci/run`, before the durations were recorded | 4,072 | 14.4 minutes, after the build |
+| `.ci/run` on a new clone, beside builds and tests with sanitizers on half of the cores | 4,075 | 20 minutes in all |
+| `scripts/test --quick`, beside the same | 1,979 | 2.2 minutes |
