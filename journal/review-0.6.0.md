@@ -24,5 +24,8 @@ The seven new fuzz targets and `delta` ran for 60 s each.
 | `HttpClientTest.RefusalEndsAnEndlessUpload` timed out once under ASan on an overloaded machine, and passed 20 repetitions | Cause unknown |
 
 ## Failures on an overloaded machine
-At load averages of 300 to 500, with a saturated disk, several tests of following and seven cases failed once. They were not diagnosed, and passed in both later whole runs.
+At load averages of 300 to 500, with a saturated disk, several tests of following and seven cases failed. They were not diagnosed, and did not fail in three later whole runs.
 `refused-unmount-fails-git-with-eio` was among them, and may be a real race.
+
+One of those whole runs failed `test_lost_and_damaged_pieces_return_with_the_same_digests`: two pieces were rebuilt, and one was counted as damaged. By reading, the periodic removal of
+obsolete pieces had found the deleted file before the request did, and dropped its entry without counting it. Both now count it, in one function.

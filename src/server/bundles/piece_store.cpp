@@ -117,12 +117,7 @@ std::optional<PieceContent> PieceStore::find_piece(replication::RepositoryId rep
   try {
     return read_piece(entry);
   } catch (const Error& error) {
-    // An eviction may have removed the file meanwhile.
-    if (!find_digest(repository, key).empty()) {
-      spdlog::warn("dropping a piece of a bundle: {}", error.what());
-      damaged_count_.Increment();
-      remove_entry(address);
-    }
+    drop_damaged_piece(address, error);
     return std::nullopt;
   }
 }
@@ -178,7 +173,8 @@ void PieceStore::remove_pieces(replication::RepositoryId repository,
     try {
       key = read_key(get_path(entry));
     } catch (const Error& error) {
-      spdlog::debug("cannot read the key of a piece: {}", error.what());
+      drop_damaged_piece(entry.address, error);
+      continue;
     }
     if (make_address(repository, key) != entry.address || is_obsolete(key)) {
       remove_entry(entry.address);
@@ -262,11 +258,19 @@ void PieceStore::add_entry(Entry entry) {
   positions_.emplace(entries_.front().address, entries_.begin());
 }
 
-void PieceStore::remove_entry(const Address& address) {
+void PieceStore::drop_damaged_piece(const Address& address, const Error& error) {
+  // An eviction may have removed the file meanwhile.
+  if (remove_entry(address)) {
+    damaged_count_.Increment();
+    spdlog::warn("dropping a piece of a bundle: {}", error.what());
+  }
+}
+
+bool PieceStore::remove_entry(const Address& address) {
   std::unique_lock lock(mutex_);
   const auto position = positions_.extract(address);
   if (!position) {
-    return;
+    return false;
   }
   const Entry entry = std::move(*position.mapped());
   entries_.erase(position.mapped());
@@ -276,6 +280,7 @@ void PieceStore::remove_entry(const Address& address) {
   }
   lock.unlock();
   try_remove_file(get_path(entry));
+  return true;
 }
 
 }  // namespace weir::server

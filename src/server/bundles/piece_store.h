@@ -78,7 +78,9 @@ class PieceStore {
   // Returns whether `cost_bytes` more are then within the limit.
   bool make_room(uint64_t cost_bytes);
   void add_entry(Entry entry);
-  void remove_entry(const Address& address);
+  void drop_damaged_piece(const Address& address, const Error& error);
+  // Returns whether there was an entry for `address`.
+  bool remove_entry(const Address& address);
 
   const Path directory_;
   const uint64_t capacity_bytes_;
