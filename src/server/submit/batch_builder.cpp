@@ -3,13 +3,13 @@
 #include <ranges>
 
 #include "git/commit.h"
+#include "git/replay.h"
 #include "replication/model/refs.h"
 #include "replication/model/resent_pushes.h"
 #include "server/checks/loss_check.h"
 #include "server/checks/path_check.h"
 #include "server/checks/push_checks.h"
 #include "server/checks/rule_check.h"
-#include "server/submit/replay.h"
 #include "util/text.h"
 #include "wire/submit.h"
 
@@ -39,7 +39,7 @@ std::string format_branch(std::string_view name) {
   return escape_text(name.substr(std::string_view("refs/heads/").size()));
 }
 
-std::string describe_conflicts(const ReplayConflicts& conflicts) {
+std::string describe_conflicts(const git::ReplayConflicts& conflicts) {
   std::vector<std::string> paths;
   std::ranges::transform(conflicts.paths, std::back_inserter(paths), quote_text);
   return paths.empty() ? ""
@@ -140,7 +140,7 @@ proto::SubmitResult BatchBuilder::land_submit(const proto::SubmitRequest& reques
   const ObjectId base = is_fast_forward ? tip_ : list_parents(commits.front()).front();
   check_siblings(landing_commits, base, submitted_tip);
   replication::CommitPush step = make_step(request, base);
-  ObjectOverlay objects(static_cast<const git::ObjectSource&>(objects_));
+  git::ObjectOverlay objects(static_cast<const git::ObjectSource&>(objects_));
   const IdList landed_ids = is_fast_forward ? commits : replay_commits(commits, objects);
   if (find_rule(rules_, proto::Rule::PORTABLE_PATHS) != nullptr && !request.is_import()) {
     check_landed_paths(objects, landed_ids.back(), new_commits);
@@ -391,24 +391,24 @@ void BatchBuilder::check_merge(const ObjectId& merge, const ObjectId& base,
 }
 
 BatchBuilder::IdList BatchBuilder::replay_commits(const IdList& commits,
-                                                  ObjectOverlay& objects) const {
-  ReplayConflicts conflicts;
+                                                  git::ObjectOverlay& objects) const {
+  git::ReplayConflicts conflicts;
   IdList landed_ids;
   ObjectId tree = git::peel_to_tree(objects, tip_);
   for (const ObjectId& id : commits) {
     const Bytes content = objects.read(id, git::ObjectType::commit);
-    if (is_signed_commit(content)) {
+    if (git::is_signed_commit(content)) {
       throw Error(ErrorCode::invalid_input,
                   "signed commit {:.12} cannot be replayed, since that would break its signature. "
                   "Rebase first, or commit with --no-gpg-sign",
                   id);
     }
     const git::Commit commit = git::parse_commit(id.get_algorithm(), content);
-    tree = replay_tree(objects, git::peel_to_tree(objects, commit.parents.front()), commit.tree,
-                       tree, conflicts);
+    tree = git::replay_tree(objects, git::peel_to_tree(objects, commit.parents.front()),
+                            commit.tree, tree, conflicts);
     const ObjectId parent = landed_ids.empty() ? tip_ : landed_ids.back();
     landed_ids.push_back(objects.add_object(
-        git::ObjectType::commit, rewrite_commit(content, tree, parent, get_unix_time())));
+        git::ObjectType::commit, git::rewrite_commit(content, tree, parent, get_unix_time())));
     if (objects.get_size_bytes() > kMaxReplayedBytes) {
       throw Error(ErrorCode::limit_exceeded, "the replayed trees exceed {}; submit fewer commits",
                   format_byte_count(kMaxReplayedBytes));
@@ -419,7 +419,7 @@ BatchBuilder::IdList BatchBuilder::replay_commits(const IdList& commits,
 }
 
 // As for a push, a branch other than the default one may gain the paths of published commits.
-void BatchBuilder::check_landed_paths(const ObjectOverlay& objects, const ObjectId& landed_tip,
+void BatchBuilder::check_landed_paths(const git::ObjectOverlay& objects, const ObjectId& landed_tip,
                                       const IdList& new_commits) const {
   const auto list_exempt_commits = [&]() -> IdList {
     const std::string default_branch = get_head_branch(*snapshot_.state, snapshot_.record);

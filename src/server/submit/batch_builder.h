@@ -2,12 +2,12 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "git/object_overlay.h"
 #include "replication/model/submits.h"
 #include "server/checks/push_context.h"
 #include "server/repository/branch_index.h"
 #include "server/repository/repository.h"
 #include "server/submit/commit_copies.h"
-#include "server/submit/object_overlay.h"
 #include "wire/submit.pb.h"
 
 namespace weir::server {
@@ -30,7 +30,7 @@ class BatchBuilder {
 
   // It lacks the segments of get_objects().
   replication::CommitSubmits& get_command() { return command_; }
-  const ObjectOverlay& get_objects() const { return objects_; }
+  const git::ObjectOverlay& get_objects() const { return objects_; }
 
  private:
   using IdList = std::vector<git::ObjectId>;
@@ -61,9 +61,9 @@ class BatchBuilder {
   // The first of `commits` that the branch has dropped, under its own id or a replayed one.
   std::optional<git::ObjectId> find_removed_commit(const IdList& commits) const;
   // Returns the new id of each of `commits`.
-  IdList replay_commits(const IdList& commits, ObjectOverlay& objects) const;
+  IdList replay_commits(const IdList& commits, git::ObjectOverlay& objects) const;
   // The rule portable-paths, for the commit `landed_tip` in `objects`.
-  void check_landed_paths(const ObjectOverlay& objects, const git::ObjectId& landed_tip,
+  void check_landed_paths(const git::ObjectOverlay& objects, const git::ObjectId& landed_tip,
                           const IdList& new_commits) const;
   // Checks the change from `base` to the request's tip against the rules and the locks.
   replication::CommitPush make_step(const proto::SubmitRequest& request,
@@ -82,7 +82,7 @@ class BatchBuilder {
   const std::string branch_;
   const bool needs_exact_lock_fence_;
   const proto::RuleSet rules_;
-  ObjectOverlay objects_;
+  git::ObjectOverlay objects_;
   replication::CommitSubmits command_;
   git::ObjectId tip_;         // After the submits so far. Zero if the branch does not exist.
   git::ObjectId stored_tip_;  // The last value of `tip_` that is not a replayed commit.

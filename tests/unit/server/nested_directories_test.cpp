@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
+#include "git/replay.h"
 #include "git/tree_diff.h"
-#include "server/submit/replay.h"
 #include "support/error_matchers.h"
 
 namespace weir::server {
@@ -45,11 +45,11 @@ TEST(NestedDirectoriesTest, ADiffHoldsBoundedMemory) {
 TEST(NestedDirectoriesTest, AReplayHoldsBoundedMemory) {
   const auto replay = [](char level_count) {
     const NestedTrees trees;
-    ObjectOverlay objects(trees);
-    ReplayConflicts conflicts;
-    replay_tree(objects, NestedTrees::make_id('a', level_count),
-                NestedTrees::make_id('b', level_count), NestedTrees::make_id('c', level_count),
-                conflicts);
+    git::ObjectOverlay objects(trees);
+    git::ReplayConflicts conflicts;
+    git::replay_tree(objects, NestedTrees::make_id('a', level_count),
+                     NestedTrees::make_id('b', level_count), NestedTrees::make_id('c', level_count),
+                     conflicts);
   };
   EXPECT_NO_THROW(replay(10));
   EXPECT_THAT([&] { replay(50); }, ThrowsError(ErrorCode::limit_exceeded, "nested directories"));

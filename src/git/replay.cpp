@@ -1,4 +1,4 @@
-#include "server/submit/replay.h"
+#include "git/replay.h"
 
 #include <absl/container/btree_map.h>
 
@@ -7,10 +7,9 @@
 #include "util/error.h"
 #include "util/text.h"
 
-namespace weir::server {
+namespace weir::git {
 namespace {
 
-using git::TreeEntry;
 using OptionalEntry = std::optional<TreeEntry>;
 
 // Bounds the work for trees that name one subtree many times.
@@ -29,15 +28,18 @@ struct EntryChange {
 
 class TreeReplay {
  public:
-  TreeReplay(ObjectOverlay& objects, ReplayConflicts& conflicts)
-      : objects_(objects), conflicts_(conflicts), zero_id_(objects.get_algorithm()) {}
+  TreeReplay(ObjectOverlay& objects, ReplayConflicts& conflicts, EqualChange equal_change)
+      : objects_(objects),
+        conflicts_(conflicts),
+        equal_change_(equal_change),
+        zero_id_(objects.get_algorithm()) {}
 
   // A zero id stands for a directory that is absent or empty.
-  git::ObjectId merge_directory(const git::ObjectId& old_tree, const git::ObjectId& new_tree,
-                                const git::ObjectId& onto, const std::string& prefix) {
-    git::check_directory_path(prefix);
+  ObjectId merge_directory(const ObjectId& old_tree, const ObjectId& new_tree, const ObjectId& onto,
+                           const std::string& prefix) {
+    check_directory_path(prefix);
     const size_t depth = std::ranges::count(prefix, '/');
-    git::check_tree_depth(depth);
+    check_tree_depth(depth);
     if (++directory_count_ > kMaxMergedDirectoryCount) {
       throw Error(ErrorCode::limit_exceeded, "a commit changes more than {} directories",
                   kMaxMergedDirectoryCount);
@@ -46,15 +48,14 @@ class TreeReplay {
     const Bytes new_content = read_tree(new_tree);
     const Bytes onto_content = read_tree(onto);
     absl::btree_map<std::string_view, EntryChange> changes;
-    git::diff_tree_entries(objects_.get_algorithm(), old_content, new_content,
-                           [&](const TreeEntry* old_entry, const TreeEntry* new_entry) {
-                             EntryChange& change =
-                                 changes[(old_entry ? old_entry : new_entry)->name];
-                             set_entry(change.old_entry, old_entry, prefix);
-                             set_entry(change.new_entry, new_entry, prefix);
-                           });
+    diff_tree_entries(objects_.get_algorithm(), old_content, new_content,
+                      [&](const TreeEntry* old_entry, const TreeEntry* new_entry) {
+                        EntryChange& change = changes[(old_entry ? old_entry : new_entry)->name];
+                        set_entry(change.old_entry, old_entry, prefix);
+                        set_entry(change.new_entry, new_entry, prefix);
+                      });
     std::vector<TreeEntry> entries;
-    for (const TreeEntry& entry : git::TreeView(objects_.get_algorithm(), onto_content)) {
+    for (const TreeEntry& entry : TreeView(objects_.get_algorithm(), onto_content)) {
       if (const auto change = changes.find(entry.name); change != changes.end()) {
         set_entry(change->second.current, &entry, prefix);
       } else {
@@ -69,16 +70,15 @@ class TreeReplay {
         entries.push_back(*entry);
       }
     }
-    return entries.empty()
-               ? zero_id_
-               : objects_.add_object(git::ObjectType::tree, git::build_tree(std::move(entries)));
+    return entries.empty() ? zero_id_
+                           : objects_.add_object(ObjectType::tree, build_tree(std::move(entries)));
   }
 
  private:
-  Bytes read_tree(const git::ObjectId& id) const {
-    return id.is_zero() || id == git::get_empty_tree_id(id.get_algorithm())
+  Bytes read_tree(const ObjectId& id) const {
+    return id.is_zero() || id == get_empty_tree_id(id.get_algorithm())
                ? Bytes()
-               : objects_.read(id, git::ObjectType::tree);
+               : objects_.read(id, ObjectType::tree);
   }
 
   // Only a malformed tree has a name twice.
@@ -88,11 +88,11 @@ class TreeReplay {
     }
   }
 
-  git::ObjectId get_id(const OptionalEntry& entry) const { return entry ? entry->id : zero_id_; }
+  ObjectId get_id(const OptionalEntry& entry) const { return entry ? entry->id : zero_id_; }
 
   OptionalEntry merge_entry(const EntryChange& change, const std::string& path) {
     const auto& [old_entry, new_entry, current] = change;
-    if (current == old_entry) {
+    if (current == old_entry || (current == new_entry && equal_change_ == EqualChange::accepted)) {
       return new_entry;
     }
     if ((old_entry && !is_tree(old_entry)) || (new_entry && !is_tree(new_entry))) {
@@ -109,14 +109,14 @@ class TreeReplay {
 
   void add_conflicts_below(const EntryChange& change, const std::string& path) {
     bool has_file = false;
-    git::diff_trees(objects_, get_id(change.old_entry), get_id(change.new_entry),
-                    [&](const git::TreeChange& below) {
-                      if (!below.is_tree()) {
-                        add_conflict(fmt::format("{}/{}", path, below.path));
-                        has_file = true;
-                      }
-                      return !conflicts_.has_more;
-                    });
+    diff_trees(objects_, get_id(change.old_entry), get_id(change.new_entry),
+               [&](const TreeChange& below) {
+                 if (!below.is_tree()) {
+                   add_conflict(fmt::format("{}/{}", path, below.path));
+                   has_file = true;
+                 }
+                 return !conflicts_.has_more;
+               });
     if (!has_file) {
       add_conflict(path);
     }
@@ -132,9 +132,10 @@ class TreeReplay {
 
   ObjectOverlay& objects_;
   ReplayConflicts& conflicts_;
-  const git::ObjectId zero_id_;
+  const EqualChange equal_change_;
+  const ObjectId zero_id_;
   size_t directory_count_ = 0;
-  git::AncestorMemory ancestor_memory_;
+  AncestorMemory ancestor_memory_;
 };
 
 // Up to and including the line feed of the last header.
@@ -151,22 +152,21 @@ void replace_field(Bytes& headers, size_t start, std::string_view terminators,
 
 }  // namespace
 
-git::ObjectId replay_tree(ObjectOverlay& objects, const git::ObjectId& old_tree,
-                          const git::ObjectId& new_tree, const git::ObjectId& onto,
-                          ReplayConflicts& conflicts) {
+ObjectId replay_tree(ObjectOverlay& objects, const ObjectId& old_tree, const ObjectId& new_tree,
+                     const ObjectId& onto, ReplayConflicts& conflicts, EqualChange equal_change) {
   if (old_tree == new_tree || old_tree == onto) {
     return old_tree == onto ? new_tree : onto;
   }
-  const git::ObjectId tree =
-      TreeReplay(objects, conflicts).merge_directory(old_tree, new_tree, onto, "");
-  return tree.is_zero() ? objects.add_object(git::ObjectType::tree, {}) : tree;
+  const ObjectId tree =
+      TreeReplay(objects, conflicts, equal_change).merge_directory(old_tree, new_tree, onto, "");
+  return tree.is_zero() ? objects.add_object(ObjectType::tree, {}) : tree;
 }
 
 bool is_signed_commit(ByteView commit) {
   return get_headers(commit).find("\ngpgsig") != ByteView::npos;
 }
 
-Bytes rewrite_commit(ByteView commit, const git::ObjectId& tree, const git::ObjectId& first_parent,
+Bytes rewrite_commit(ByteView commit, const ObjectId& tree, const ObjectId& first_parent,
                      int64_t unix_time) {
   constexpr std::string_view kTreeHeader = "tree ";
   constexpr std::string_view kParentHeader = "\nparent ";
@@ -185,4 +185,4 @@ Bytes rewrite_commit(ByteView commit, const git::ObjectId& tree, const git::Obje
   return headers.append(message);
 }
 
-}  // namespace weir::server
+}  // namespace weir::git
