@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/commands/locks.h"
+#include "client/commands/lock_queries.h"
 #include "client/following/follow_client.h"
 #include "client/promises/expiring_bases.h"
 #include "client/sources/site_file.h"

@@ -5,6 +5,7 @@
 #include "cli/weir/admin/table.h"
 #include "cli/weir/commands.h"
 #include "cli/weir/reports.h"
+#include "client/commands/lock_patterns.h"
 #include "util/algorithm.h"
 #include "util/text.h"
 
