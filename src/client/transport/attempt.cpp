@@ -138,6 +138,7 @@ void Remote::Attempt::open(const RemoteRequest& request, Milliseconds stall_time
     redirect_url_ = find_redirect_url(*response_, request_.url, suffix);
     throw net::make_response_error(response_->get_status(), response_->get_headers(), message);
   }
+  remote_.directory.record_site(node_, get_response_kind(request), response_->get_headers());
   remote_.site.record_response(response_->get_headers(), Clock::now());
 }
 

@@ -30,6 +30,10 @@ class Remote::Attempt final : public Source {
   void set_sync_start(const SyncStart& start) { sync_start_ = start; }
   const SyncStart& get_sync_start() const { return sync_start_; }
 
+  // Whether the request may use only the nodes of this client's site.
+  void set_site_bound(bool is_bound) { is_site_bound_ = is_bound; }
+  bool is_site_bound() const { return is_site_bound_; }
+
   // Set `has_slot` if the node is from NodeSet::acquire_bulk(). The attempt then releases that
   // slot.
   void set_bulk_slot(bool has_slot) { has_bulk_slot_ = has_slot; }
@@ -99,6 +103,7 @@ class Remote::Attempt final : public Source {
   bool may_have_effect_ = false;
   bool is_queue_advancing_ = false;
   bool has_bulk_slot_ = false;
+  bool is_site_bound_ = false;
   SyncStart sync_start_;
   bool has_other_history_ = false;
   std::optional<std::string> redirect_url_;

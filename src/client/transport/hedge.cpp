@@ -1,6 +1,7 @@
 #include "client/transport/hedge.h"
 
 #include "platform/threads.h"
+#include "wire/protocol.h"
 
 namespace weir::client {
 namespace {
@@ -71,16 +72,28 @@ bool Remote::Hedge::wait_until_due(const std::stop_token& stop_token) {
   return false;
 }
 
+std::vector<NodeIndex> Remote::Hedge::list_excluded_nodes() const {
+  std::vector<NodeIndex> excluded = excluded_nodes_;
+  const bool reads_content =
+      request_.endpoint != wire::kRefsEndpoint && request_.endpoint != wire::kNodesEndpoint;
+  if (primary_.is_site_bound() || (reads_content && is_primary_active())) {
+    std::ranges::copy(remote_.list_other_site_nodes(), std::back_inserter(excluded));
+  }
+  return excluded;
+}
+
+bool Remote::Hedge::is_primary_active() const {
+  return Clock::now() - primary_.get_last_activity_time() < HedgePolicy::kMaxInactivity;
+}
+
 // Returns when a node has answered or is busy, or when no node is left.
 void Remote::Hedge::ask_other_nodes(const std::stop_token& stop_token) {
   NodeSet& nodes = remote_.nodes;
-  request_.needs_idle_node =
-      (is_spread_ || primary_.is_node_busy()) &&
-      Clock::now() - primary_.get_last_activity_time() < HedgePolicy::kMaxInactivity;
+  request_.needs_idle_node = (is_spread_ || primary_.is_node_busy()) && is_primary_active();
   const std::optional<uint64_t> affinity = is_spread_ ? request_.affinity : std::nullopt;
-  while (const std::optional<NodeIndex> node = request_.needs_idle_node
-                                                   ? nodes.acquire_idle(affinity, excluded_nodes_)
-                                                   : nodes.acquire(affinity, excluded_nodes_)) {
+  while (const std::optional<NodeIndex> node =
+             request_.needs_idle_node ? nodes.acquire_idle(affinity, list_excluded_nodes())
+                                      : nodes.acquire(affinity, list_excluded_nodes())) {
     Attempt attempt(remote_, *node, primary_.get_redirect_token(), kStallTimeout);
     attempt.set_sync_start(primary_.get_sync_start());
     try {

@@ -2,6 +2,8 @@
 //
 // A duplicate on a saturated link delays everyone else by as much as it could gain. So a slice is
 // repeated only on a node that has spare capacity, which that node decides when it is asked.
+// Content is not requested from another site while the first node is alive: its slowness is then
+// the link's, which the other request would share.
 
 #pragma once
 
@@ -28,6 +30,8 @@ class Remote::Hedge {
  private:
   void run(const std::stop_token& stop_token);
   bool wait_until_due(const std::stop_token& stop_token);
+  std::vector<NodeIndex> list_excluded_nodes() const;
+  bool is_primary_active() const;
   void ask_other_nodes(const std::stop_token& stop_token);
   Bytes download_from(Attempt& attempt, const std::stop_token& stop_token);
 

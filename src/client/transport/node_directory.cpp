@@ -1,12 +1,14 @@
 #include "client/transport/node_directory.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/str_split.h>
 
 #include <algorithm>
 
 #include "client/transport/proximity.h"
 #include "net/address.h"
 #include "util/error.h"
+#include "wire/site.h"
 
 namespace weir::client {
 namespace {
@@ -31,6 +33,7 @@ NodeDirectory::NodeDirectory(std::string_view url, NodeDirectoryOptions options)
     remembered_ = read_node_file(options_.node_file, entry_url);
     history_ = remembered_.history;
     nodes_.add_nodes(select_usable_urls(remembered_.urls));
+    set_site(remembered_.site);
   }
   for (const std::vector<std::string>& cluster : options_.configured_clusters) {
     const std::vector<std::string> urls = select_usable_urls(cluster);
@@ -53,6 +56,7 @@ void NodeDirectory::set_url(std::string_view url) {
       parsed.path.substr(name_offset) + (parsed.path.ends_with(".git") ? "" : ".git");
   nodes_.add_nodes({entry_url});
   nodes_.retire_other_nodes({entry_url});
+  site_nodes_ = {};
   const std::vector<std::string> urls = nodes_.get_urls();
   entry_node_ = std::ranges::find(urls, entry_url) - urls.begin();
 }
@@ -110,10 +114,96 @@ void NodeDirectory::switch_history(NodeIndex node, const wire::HistoryIdentity& 
   const std::string url = nodes_.get_url(node);
   nodes_.add_nodes({url});
   nodes_.retire_other_nodes({url, nodes_.get_url(entry_node_)});
+  site_nodes_ = {};
   has_applied_remembered_distances_ = true;
   has_distances_ = false;
   refresh_time_ = Deadline::min();
   update_node_file({.urls = {url}, .history = history});
+}
+
+void NodeDirectory::record_site(NodeIndex node, ResponseKind kind, const net::Headers& headers) {
+  const std::string name(headers.find(wire::kSiteHeader).value_or(""));
+  std::vector<std::string> urls;
+  if (kind == ResponseKind::node_list) {
+    urls = select_usable_urls(absl::StrSplit(
+        std::string(headers.find(wire::kSiteNodesHeader).value_or("")), ' ', absl::SkipEmpty()));
+  }
+  const std::scoped_lock lock(mutex_);
+  if (kind == ResponseKind::node_list) {
+    listed_site_ = {name, std::move(urls)};
+  }
+  if (name != site_name_) {
+    set_site({name});
+    has_applied_remembered_distances_ = true;
+    refresh_time_ = Deadline::min();
+  }
+  const int64_t previous_time = site_nodes_.get_failure_time();
+  site_nodes_.record_response(node);
+  save_site_failure_time(previous_time);
+}
+
+void NodeDirectory::record_failure(NodeIndex node) {
+  const std::scoped_lock lock(mutex_);
+  const int64_t previous_time = site_nodes_.get_failure_time();
+  site_nodes_.record_failure(node, get_unix_time());
+  save_site_failure_time(previous_time);
+}
+
+void NodeDirectory::leave_site(NodeIndex node) {
+  const std::scoped_lock lock(mutex_);
+  if (std::ranges::count(site_nodes_.get_nodes(), node) > 0) {
+    site_nodes_ = {};
+  }
+}
+
+SiteNodes NodeDirectory::get_site_nodes() const {
+  const std::scoped_lock lock(mutex_);
+  return site_nodes_;
+}
+
+std::vector<NodeIndex> NodeDirectory::find_nodes(const std::vector<std::string>& urls) const {
+  const std::vector<std::string> known_urls = nodes_.get_urls();
+  std::vector<NodeIndex> nodes;
+  for (NodeIndex node = 0; node < known_urls.size(); ++node) {
+    if (std::ranges::count(urls, known_urls[node]) > 0) {
+      nodes.push_back(node);
+    }
+  }
+  return nodes;
+}
+
+void NodeDirectory::set_site(const RememberedSite& site) {
+  site_name_ = site.name;
+  site_nodes_ = SiteNodes(find_nodes(site.urls), site.failure_time);
+  if (!site_nodes_.get_nodes().empty()) {
+    nodes_.set_near_nodes(site_nodes_.get_nodes());
+  }
+}
+
+void NodeDirectory::save_site_failure_time(int64_t previous_time) const {
+  if (site_nodes_.get_failure_time() == previous_time || options_.node_file.empty()) {
+    return;
+  }
+  RememberedNodes nodes = read_node_file(options_.node_file, nodes_.get_url(0));
+  if (!nodes.site.urls.empty()) {
+    nodes.site.failure_time = site_nodes_.get_failure_time();
+    update_node_file(nodes);
+  }
+}
+
+// A client that has never reached the site's nodes may be behind a firewall, and does not wait.
+RememberedSite NodeDirectory::apply_listed_site() {
+  std::unique_lock lock(mutex_);
+  RememberedSite site = listed_site_;
+  site.failure_time = site_nodes_.get_failure_time();
+  if (site_nodes_.get_nodes().empty() && !site.urls.empty()) {
+    lock.unlock();
+    const bool is_reachable = !find_near_nodes(site.urls).empty();
+    site.failure_time = is_reachable ? 0 : get_unix_time() - kMaxSiteWait.count();
+    lock.lock();
+  }
+  set_site(site);
+  return site;
 }
 
 // Requests carry credentials, so a node with another scheme, which may lack TLS, is not used.
@@ -131,15 +221,10 @@ std::vector<std::string> NodeDirectory::select_usable_urls(
   return origins;
 }
 
-// A process that makes a single request, such as a lazy fetch, stays with the node in its URL.
+// A process that makes a single request, such as a lazy fetch, stays with the node in its URL,
+// unless its site has others.
 void NodeDirectory::apply_remembered_distances() {
-  const std::vector<std::string> urls = nodes_.get_urls();
-  std::vector<NodeIndex> near_nodes;
-  for (NodeIndex node = 0; node < urls.size(); ++node) {
-    if (std::ranges::count(remembered_.near_urls, urls[node]) > 0) {
-      near_nodes.push_back(node);
-    }
-  }
+  const std::vector<NodeIndex> near_nodes = find_nodes(remembered_.near_urls);
   if (near_nodes.empty()) {
     return;
   }
@@ -192,6 +277,7 @@ void NodeDirectory::refresh(absl::FunctionRef<std::vector<std::string>()> downlo
     }
   }
   std::move(allow_next_refresh).Cancel();
+  learned.site = apply_listed_site();
   learned.near_urls = nodes_.get_count() > 1 ? measure_distances() : urls;
   if (!urls.empty()) {
     remember_nodes(learned, nodes_.get_count() > known_node_count);
@@ -199,7 +285,10 @@ void NodeDirectory::refresh(absl::FunctionRef<std::vector<std::string>()> downlo
 }
 
 std::vector<std::string> NodeDirectory::measure_distances() {
-  const std::vector<NodeIndex> near_nodes = find_near_nodes(nodes_.get_urls());
+  std::vector<NodeIndex> near_nodes = get_site_nodes().get_nodes();
+  if (near_nodes.empty()) {
+    near_nodes = find_near_nodes(nodes_.get_urls());
+  }
   nodes_.set_near_nodes(near_nodes);
   // The connection to the entry node is already open, so the nodes are shuffled only if one is
   // busy.

@@ -13,6 +13,8 @@
 
 #include "client/transport/node_file.h"
 #include "client/transport/node_set.h"
+#include "client/transport/site_nodes.h"
+#include "net/http.h"
 #include "platform/file.h"
 
 namespace weir::client {
@@ -56,7 +58,23 @@ class NodeDirectory {
   // Takes note of a successful response of `node`. Returns false if its content must not be used.
   bool accept_response(NodeIndex node, ResponseKind kind, const wire::HistoryIdentity& history);
 
+  // Takes the site from the headers of a successful response. If the client has moved to another,
+  // it forgets the old site's nodes, and the next refresh() is due.
+  void record_site(NodeIndex node, ResponseKind kind, const net::Headers& headers);
+  // `node` was unreachable, silent or unavailable.
+  void record_failure(NodeIndex node);
+  // Lets this process read from other sites, if `node` is in its own and has answered wrongly.
+  void leave_site(NodeIndex node);
+  SiteNodes get_site_nodes() const;
+
  private:
+  // These require `mutex_`.
+  std::vector<NodeIndex> find_nodes(const std::vector<std::string>& urls) const;
+  void set_site(const RememberedSite& site);
+  void save_site_failure_time(int64_t previous_time) const;
+
+  // Returns the site of the latest node list, and makes its nodes the near ones.
+  RememberedSite apply_listed_site();
   void set_url(std::string_view url);
   void switch_history(NodeIndex node, const wire::HistoryIdentity& history);  // Requires `mutex_`.
   void apply_remembered_distances();                                          // Requires `mutex_`.
@@ -79,6 +97,9 @@ class NodeDirectory {
   // Both are unset until a node states one, which those of release 0.2.0 do not.
   std::optional<wire::HistoryIdentity> history_;
   std::optional<wire::HistoryIdentity> listed_history_;  // Of the latest node list received.
+  std::string site_name_;
+  SiteNodes site_nodes_;
+  RememberedSite listed_site_;  // Of the latest node list received.
   bool has_applied_remembered_distances_ = false;
   Deadline refresh_time_ = Deadline::min();
 };

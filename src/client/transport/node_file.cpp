@@ -24,11 +24,18 @@ constexpr size_t kMaxClusterCount = 32;
 constexpr std::string_view kNearPrefix = "near ";
 constexpr std::string_view kTimePrefix = "time ";
 constexpr std::string_view kHistoryPrefix = "history ";
+constexpr std::string_view kSiteNamePrefix = "site ";
+constexpr std::string_view kSiteNodePrefix = "site-node ";
+constexpr std::string_view kSiteFailurePrefix = "site-failure ";
 
 // A node file is this line, then one node URL a line, then lines with the prefixes above. A reader
 // skips any other line.
 std::string format_node_file_header(std::string_view repository_url) {
   return fmt::format("weir-nodes 1 {}", repository_url);
+}
+
+int64_t parse_time(std::string_view text) {
+  return static_cast<int64_t>(parse_unsigned(text).value_or(0));
 }
 
 // Returns the lines after `header`, or none if the file does not start with it.
@@ -70,8 +77,13 @@ RememberedNodes read_node_file(const Path& path, std::string_view repository_url
     if (line.starts_with(kNearPrefix)) {
       nodes.near_urls.push_back(line.substr(kNearPrefix.size()));
     } else if (line.starts_with(kTimePrefix)) {
-      nodes.unix_time =
-          static_cast<int64_t>(parse_unsigned(line.substr(kTimePrefix.size())).value_or(0));
+      nodes.unix_time = parse_time(line.substr(kTimePrefix.size()));
+    } else if (line.starts_with(kSiteNamePrefix)) {
+      nodes.site.name = line.substr(kSiteNamePrefix.size());
+    } else if (line.starts_with(kSiteNodePrefix)) {
+      nodes.site.urls.push_back(line.substr(kSiteNodePrefix.size()));
+    } else if (line.starts_with(kSiteFailurePrefix)) {
+      nodes.site.failure_time = parse_time(line.substr(kSiteFailurePrefix.size()));
     } else if (line.starts_with(kHistoryPrefix)) {
       nodes.history = wire::HistoryIdentity::try_parse(line.substr(kHistoryPrefix.size()));
     } else if (net::Url::try_parse(line, 0)) {
@@ -93,6 +105,13 @@ void write_node_file(const Path& path, std::string_view repository_url,
   lines.push_back(fmt::format("{}{}", kTimePrefix, nodes.unix_time));
   if (nodes.history) {
     lines.push_back(fmt::format("{}{}", kHistoryPrefix, nodes.history->to_string()));
+  }
+  if (!nodes.site.name.empty()) {
+    lines.push_back(fmt::format("{}{}", kSiteNamePrefix, nodes.site.name));
+    lines.push_back(fmt::format("{}{}", kSiteFailurePrefix, nodes.site.failure_time));
+  }
+  for (const std::string& url : nodes.site.urls) {
+    lines.push_back(fmt::format("{}{}", kSiteNodePrefix, url));
   }
   write_lines(path, format_node_file_header(repository_url), lines, is_other_history);
 }

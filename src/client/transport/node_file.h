@@ -10,11 +10,18 @@
 
 namespace weir::client {
 
+struct RememberedSite {
+  std::string name;               // Empty if the client is in no site.
+  std::vector<std::string> urls;  // Of wire::kSiteNodesHeader.
+  int64_t failure_time = 0;       // SiteNodes::get_failure_time().
+};
+
 struct RememberedNodes {
   std::vector<std::string> urls;
   std::vector<std::string> near_urls;
   int64_t unix_time = 0;                         // When both were learned.
   std::optional<wire::HistoryIdentity> history;  // Of the node that gave the list.
+  RememberedSite site;
 };
 
 // A workspace's node file lists the nodes behind one URL, and is ignored for any other.

@@ -58,6 +58,7 @@ struct Remote::DownloadState {
   TransferTurn& turn;
   SyncStart sync_start;
   bool is_bulk = false;
+  bool waits_for_site = false;  // Many clients may need its bytes, which should cross a link once.
 };
 
 void Remote::State::mark_failed(NodeIndex node, ErrorCode code) {
@@ -65,6 +66,20 @@ void Remote::State::mark_failed(NodeIndex node, ErrorCode code) {
   if (code != ErrorCode::overloaded) {
     nodes.remove_bulk_limit(node);
   }
+  if (code == ErrorCode::unavailable) {
+    directory.record_failure(node);
+  }
+}
+
+std::vector<NodeIndex> Remote::State::list_other_site_nodes() const {
+  const std::vector<NodeIndex> site_nodes = directory.get_site_nodes().get_nodes();
+  std::vector<NodeIndex> others;
+  for (NodeIndex node = 0; !site_nodes.empty() && node < nodes.get_count(); ++node) {
+    if (std::ranges::count(site_nodes, node) == 0) {
+      others.push_back(node);
+    }
+  }
+  return others;
 }
 
 void Remote::State::record_round_trip_time(Clock::duration time) {
@@ -193,8 +208,9 @@ void Remote::download(const RemoteRequest& request, Bytes& buffer,
     first_request.emplace(request).headers.set(wire::kIfCurrentHeader, "1");
   }
   TransferTurn turn(queue_.get());
-  const DownloadState download{turn, state_->sync_timer.begin_download({}),
-                               request.is_bulk || is_large_transfer_};
+  const bool is_bulk = request.is_bulk || is_large_transfer_;
+  const DownloadState download{turn, state_->sync_timer.begin_download({}), is_bulk,
+                               /*waits_for_site=*/is_bulk || request.affinity};
   const absl::Cleanup end_download = [&] { state_->sync_timer.end_download(Clock::now()); };
   const auto receive = [&](Attempt& attempt) {
     const std::optional<RemoteRequest> conditional = std::exchange(first_request, std::nullopt);
@@ -301,6 +317,7 @@ void Remote::avoid_preferred_node() {
   const NodeIndex node = *state_->nodes.acquire(std::nullopt, {});
   state_->nodes.release(node);
   state_->nodes.mark_unhealthy(node, kFailurePenalty);
+  state_->directory.leave_site(node);
 }
 
 void Remote::run_with_retries(const RemoteRequest& request, absl::FunctionRef<void(Attempt&)> run) {
@@ -321,11 +338,14 @@ void Remote::run_with_retries(const RemoteRequest& request, absl::FunctionRef<vo
     }
     check_not_cancelled();
     const std::stop_token redirect_token = state_->get_redirect_token();
+    const bool is_site_bound = download.waits_for_site && policy.may_wait_for_site() &&
+                               state_->directory.get_site_nodes().is_exclusive(get_unix_time());
     const std::optional<NodeIndex> node =
-        acquire_node(request, policy, turn.is_held(), download.is_bulk);
+        acquire_node(request, policy, turn.is_held(), download.is_bulk, is_site_bound);
     if (!node) {
-      sleep_unless_stopped(stop_token_, std::min<Clock::duration>(policy.finish_round(),
-                                                                  request.deadline - Clock::now()));
+      const Milliseconds delay = is_site_bound ? policy.finish_site_round() : policy.finish_round();
+      sleep_unless_stopped(stop_token_,
+                           std::min<Clock::duration>(delay, request.deadline - Clock::now()));
       continue;
     }
     const bool is_entry_node = *node == state_->directory.get_entry_node();
@@ -354,6 +374,7 @@ void Remote::run_with_retries(const RemoteRequest& request, absl::FunctionRef<vo
                     was_silent ? std::min(connect_timeout, max_timeout) : connect_timeout);
     attempt.set_remaining_retry_time(max_timeout);
     attempt.set_sync_start(download.sync_start);
+    attempt.set_site_bound(is_site_bound);
     attempt.set_bulk_slot(download.is_bulk);
     const std::stop_callback cancellation(stop_token_, [&] { attempt.cancel(); });
     try {
@@ -403,9 +424,12 @@ RetryPolicy Remote::create_retry_policy() const {
 
 std::optional<NodeIndex> Remote::acquire_node(const RemoteRequest& request,
                                               const RetryPolicy& policy, bool is_serial,
-                                              bool is_bulk) {
+                                              bool is_bulk, bool is_site_bound) {
   std::vector<NodeIndex> excluded = list_excluded_nodes(state_->nodes, request);
   std::ranges::copy(policy.get_failed_nodes(), std::back_inserter(excluded));
+  if (is_site_bound) {
+    std::ranges::copy(state_->list_other_site_nodes(), std::back_inserter(excluded));
+  }
   const std::optional<uint64_t> affinity = is_serial ? std::nullopt : request.affinity;
   std::optional<NodeIndex> node;
   if (is_bulk) {
@@ -416,6 +440,9 @@ std::optional<NodeIndex> Remote::acquire_node(const RemoteRequest& request,
     node = state_->nodes.acquire(affinity, excluded);
   }
   if (!node && policy.get_failed_nodes().empty()) {
+    if (is_site_bound) {
+      return acquire_node(request, policy, is_serial, is_bulk);  // The site's nodes are retired.
+    }
     throw Error(ErrorCode::unavailable, "this client reaches no node that can answer {}",
                 request.endpoint);
   }

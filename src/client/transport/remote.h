@@ -157,7 +157,8 @@ class Remote {
   RetryPolicy create_retry_policy() const;
   // Returns nullopt if every node that may answer `request` has failed in this round of `policy`.
   std::optional<NodeIndex> acquire_node(const RemoteRequest& request, const RetryPolicy& policy,
-                                        bool is_serial, bool is_bulk = false);
+                                        bool is_serial, bool is_bulk = false,
+                                        bool is_site_bound = false);
   void receive_hedged(const RemoteRequest& request, Attempt& primary, bool is_spread,
                       Bytes& buffer);
 

@@ -20,6 +20,8 @@ struct Remote::State {
 
   // Routes requests away from `node` for a while.
   void mark_failed(NodeIndex node, ErrorCode code);
+  // Returns the nodes outside this client's site, or none if that site has no node.
+  std::vector<NodeIndex> list_other_site_nodes() const;
   void record_round_trip_time(Clock::duration time);
   // A node counts as silent from an attempt that it has left unanswered until its next response.
   void set_silent(NodeIndex node, bool is_silent);

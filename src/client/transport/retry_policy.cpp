@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "client/transport/site_nodes.h"
+
 namespace weir::client {
 namespace {
 
@@ -34,6 +36,11 @@ Milliseconds RetryPolicy::get_remaining_time() const {
              : std::chrono::ceil<Milliseconds>(*deadline_ - Clock::now());
 }
 
+bool RetryPolicy::may_wait_for_site() const {
+  return !has_faulty_node_ &&
+         timeout_ - get_remaining_time() < std::min<Milliseconds>(kMaxSiteWait, timeout_ / 2);
+}
+
 void RetryPolicy::record_failure(NodeIndex node, const Error& error, FailureKind kind,
                                  Clock::duration stall_time) {
   const bool is_reachable = kind == FailureKind::failed;
@@ -41,6 +48,7 @@ void RetryPolicy::record_failure(NodeIndex node, const Error& error, FailureKind
     trust_error_ = error;
   }
   failed_nodes_.push_back(node);
+  has_faulty_node_ |= kind == FailureKind::foreign || !is_outage(error.get_code());
   has_silent_node_ |= kind == FailureKind::silent;
   if (is_reachable || (!has_reachable_node_ && !has_foreign_node_)) {
     error_ = error;
@@ -75,9 +83,17 @@ Milliseconds RetryPolicy::finish_round() {
     throw Error(ErrorCode::unavailable, "no node is reachable ({} tried): {}", failed_nodes_.size(),
                 error_->what());
   }
-  const Milliseconds delay =
-      std::min(std::min(retry_after_, kMaxRetryAfter) + backoff_.get_next_delay(),
-               std::chrono::ceil<Milliseconds>(*deadline_ - now));
+  return start_next_round();
+}
+
+Milliseconds RetryPolicy::finish_site_round() {
+  last_contact_time_ = Clock::now();  // The other nodes have not been tried.
+  return start_next_round();
+}
+
+Milliseconds RetryPolicy::start_next_round() {
+  const Milliseconds delay = std::min(
+      std::min(retry_after_, kMaxRetryAfter) + backoff_.get_next_delay(), get_remaining_time());
   failed_nodes_.clear();
   has_reachable_node_ = false;
   has_busy_node_ = false;

@@ -43,6 +43,10 @@ class RetryPolicy {
   // What is left of the timeout.
   Milliseconds get_remaining_time() const;
 
+  // Whether a bulk read still waits for the nodes of its site: none has answered wrongly, and it
+  // has waited for less than kMaxSiteWait and half of the timeout.
+  bool may_wait_for_site() const;
+
   // `stall_time` is how long the node had been silent. It counts towards the timeout.
   void record_failure(NodeIndex node, const Error& error, FailureKind kind,
                       Clock::duration stall_time = {});
@@ -53,15 +57,21 @@ class RetryPolicy {
   // most informative error if the timeout has passed or if waiting is unlikely to help: for several
   // rounds, every node was unreachable or faulty rather than busy.
   Milliseconds finish_round();
+  // The same for a round of only the site's nodes. It does not count as a failed one.
+  Milliseconds finish_site_round();
 
  private:
+  // Returns the delay before it.
+  Milliseconds start_next_round();
+
   Milliseconds timeout_;
   bool has_recent_contact_;
   std::optional<Deadline> deadline_;  // Counts from the last activity before the first failure.
   Backoff backoff_{Milliseconds(100), Milliseconds(2000)};
   std::optional<Error> error_;  // From a reachable node, if there was one in this round.
   std::optional<Error> trust_error_;
-  int failed_round_count_ = 0;  // Consecutive rounds in which no node was merely busy.
+  bool has_faulty_node_ = false;  // A node has failed in a way that waiting does not end.
+  int failed_round_count_ = 0;    // Consecutive rounds in which no node was merely busy.
   Clock::time_point last_contact_time_ = Clock::now();  // With any node, or else the start.
 
   // Reset for each round.

@@ -98,7 +98,7 @@ Node::Node(NodeConfig config)
       admission_(config_.admission),
       disk_(config_.replica.data_directory, config_.storage.reserved_bytes),
       replica_(config_.replica),
-      peers_(replica_, admission_),
+      peers_(replica_, node_sites_, admission_),
       edge_cache_(make_edge_cache(config_, peers_, metrics_)),
       fetcher_(peers_, edge_cache_.get()),
       tier_(make_tier_access()),

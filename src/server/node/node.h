@@ -56,6 +56,7 @@ class Node {
   AdmissionController admission_;
   const DiskSpace disk_;
   replication::Replica replica_;
+  NodeSites node_sites_{replica_};
   PeerClient peers_;
   const std::unique_ptr<EdgeCache> edge_cache_;  // Null on a voter.
   SegmentFetcher fetcher_;
@@ -86,7 +87,7 @@ class Node {
   SliceCaches slice_caches_;
   BundleService bundles_;
 
-  SiteService sites_{replica_, config_.trusted_proxies, metrics_};
+  SiteService sites_{replica_, node_sites_, config_.trusted_proxies, metrics_};
   TokenExchange token_exchange_{config_.sign_in, replica_, metrics_};
   TokenPurger token_purger_{replica_, config_.sign_in.token_lifetime};
   const std::unique_ptr<TokenAuthorizer> authorizer_;  // Null with no_auth.

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "server/sites/node_sites.h"
 #include "util/outage.h"
 #include "util/retry.h"
 #include "wire/protocol.h"
@@ -24,6 +25,10 @@ constexpr PeerTimeouts kFirstTimeouts{.silent = 500ms, .busy = 4s};
 constexpr int kMaxTimeoutFactor = 8;
 // Rounds go on for at least this long, and until one has used the longest timeouts.
 constexpr Milliseconds kRetryPeriod = 5s;
+// On a saturated link, a probe's handshake takes several slow round trips, and a fill waits behind
+// the others. A request that is repeated there only adds to the load.
+constexpr PeerTimeouts kMinCrossSiteTimeouts{.silent = 2s, .busy = 30s};
+constexpr Milliseconds kCrossSiteLivenessCheckInterval = 750ms;
 
 uint64_t get_rank(const Peer& peer, uint64_t affinity) {
   return wire::compute_affinity_score(peer.url, affinity);
@@ -40,17 +45,26 @@ uint64_t get_rank(const Peer& peer, uint64_t affinity) {
 
 }  // namespace
 
-PeerClient::PeerClient(replication::Replica& replica, const AdmissionController& admission)
+PeerClient::PeerClient(replication::Replica& replica, const NodeSites& sites,
+                       const AdmissionController& admission)
     : replica_(replica),
+      sites_(sites),
       admission_(admission),
       http_({.tls = replica.get_options().tls}),
       probe_task_("peer probe", kProbeInterval, [this](const auto&) { probe_suspected_peers(); }) {}
+
+bool PeerClient::is_remote() const {
+  return sites_.get_map()->is_remote();
+}
 
 std::vector<Peer> PeerClient::list_voters(uint64_t affinity) const {
   std::vector<Peer> voters = replica_.get_membership().list_voters();
   std::erase_if(voters, [&](const Peer& voter) { return voter.name == get_self().name; });
   std::ranges::sort(voters, std::greater(),
                     [&](const Peer& peer) { return get_rank(peer, affinity); });
+  const auto sites = sites_.get_map();
+  std::ranges::stable_partition(voters,
+                                [&](const Peer& peer) { return sites->is_in_own_site(peer); });
   std::ranges::stable_partition(voters, [&](const Peer& peer) { return !is_slow(peer); });
   std::ranges::stable_partition(voters, [&](const Peer& peer) { return !is_suspected(peer); });
   return voters;
@@ -62,12 +76,13 @@ std::vector<Peer> PeerClient::list_sources(uint64_t affinity) const {
     return sources;
   }
   const replication::Membership membership = replica_.get_membership();
-  const bool is_idle = !admission_.is_busy();
+  const auto sites = sites_.get_map();
+  const bool skips_busy_edges = passes_busy_edges();
   const Peer* owner = &get_self();
   for (const Peer& peer : membership.members) {
-    if (peer.role == replication::Role::edge &&
+    if (peer.role == replication::Role::edge && sites->is_in_own_site(peer) &&
         get_rank(peer, affinity) > get_rank(*owner, affinity) && !is_suspected(peer) &&
-        !(is_idle && is_busy(peer))) {
+        !(skips_busy_edges && is_busy(peer))) {
       owner = &peer;
     }
   }
@@ -87,10 +102,17 @@ net::ClientRequest PeerClient::make_request(const Peer& peer, std::string method
 net::ClientRequest PeerClient::make_request(const Peer& peer, std::string method,
                                             std::string_view target, const PeerTimeouts& timeouts) {
   net::ClientRequest request = make_request(peer, std::move(method), target);
-  if (peer.role == replication::Role::edge && !admission_.is_busy()) {
+  if (peer.role == replication::Role::edge && passes_busy_edges()) {
     request.headers.set(wire::kIfIdleHeader, "1");
   }
-  request.stall_timeout = timeouts.busy;
+  const auto sites = sites_.get_map();
+  // An edge of a remote site answers after its own fill across the link.
+  const bool crosses_link = !sites->is_in_own_site(peer) || sites->is_remote();
+  request.stall_timeout =
+      crosses_link ? std::max(timeouts.busy, kMinCrossSiteTimeouts.busy) : timeouts.busy;
+  if (!sites->is_in_own_site(peer)) {
+    request.liveness_check_interval = kCrossSiteLivenessCheckInterval;
+  }
   request.is_server_alive = [this, peer, timeouts] { return probe_peer(peer, timeouts.silent); };
   return request;
 }
@@ -178,6 +200,9 @@ void PeerClient::record_failure(const Peer& peer, const Error& error) {
 }
 
 bool PeerClient::probe_peer(const Peer& peer, Milliseconds timeout) {
+  if (!sites_.get_map()->is_in_own_site(peer)) {
+    timeout = std::max(timeout, kMinCrossSiteTimeouts.silent);
+  }
   return probes_.run({peer.name, timeout.count()}, [&] {
     net::ClientRequest request = make_request(peer, "GET", "/healthz");
     request.deadline = get_deadline_after(timeout);

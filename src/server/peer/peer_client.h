@@ -12,6 +12,8 @@
 
 namespace weir::server {
 
+class NodeSites;
+
 using Peer = replication::Member;
 
 // How long a request waits while no byte moves. One timeout cannot tell a dead peer from a busy
@@ -28,8 +30,10 @@ struct PeerTimeouts {
 // timeout, not one for each request.
 class PeerClient {
  public:
-  // `replica` supplies the membership and the TLS credentials. Both must outlive the client.
-  PeerClient(replication::Replica& replica, const AdmissionController& admission);
+  // `replica` supplies the membership and the TLS credentials. The arguments must outlive the
+  // client.
+  PeerClient(replication::Replica& replica, const NodeSites& sites,
+             const AdmissionController& admission);
 
   // Cancels the calls in progress and makes later ones throw unavailable.
   void stop() { stop_source_.request_stop(); }
@@ -37,20 +41,25 @@ class PeerClient {
   const Peer& get_self() const { return replica_.get_options().self; }
   bool is_edge() const { return get_self().role == replication::Role::edge; }
 
-  // The other voters, in the rendezvous order of `affinity` that clients use too, with the
-  // slow and then the suspected ones last.
+  // Whether this node is in a site that has no voter.
+  bool is_remote() const;
+
+  // The other voters, in the rendezvous order of `affinity` that clients use too, with those of
+  // other sites, then the slow and then the suspected ones last.
   std::vector<Peer> list_voters(uint64_t affinity = 0) const;
 
   // Where to get the immutable data that has `affinity`. On an edge the voters are preceded by the
-  // unsuspected edge that ranks highest for it, unless that is this node. Requests between edges
-  // therefore go only up the ranking, and cannot form a cycle.
+  // unsuspected edge of its site that ranks highest for it, unless that is this node. Requests
+  // between edges therefore go only up the ranking, and cannot form a cycle.
   //
-  // An edge with spare capacity passes over busy edges, whose work it may be taking over.
+  // An edge with spare capacity passes over busy edges, whose work it may be taking over, unless
+  // it is remote: the bytes would cross its site's link twice.
   std::vector<Peer> list_sources(uint64_t affinity) const;
 
   // Returns a request for `target`, a path and query, that stop() cancels.
   net::ClientRequest make_request(const Peer& peer, std::string method,
                                   std::string_view target) const;
+  // The same with `timeouts`, which are raised for the link between two sites.
   net::ClientRequest make_request(const Peer& peer, std::string method, std::string_view target,
                                   const PeerTimeouts& timeouts);
   // These are net::HttpClient's, and suspect `peer` if it does not answer.
@@ -69,6 +78,7 @@ class PeerClient {
   bool is_slow(const Peer& voter) const { return replica_.is_voter_slow(voter.name); }
 
  private:
+  bool passes_busy_edges() const { return !admission_.is_busy() && !is_remote(); }
   bool is_busy(const Peer& peer) const;
   void record_failure(const Peer& peer, const Error& error);
   // Returns whether the peer answers within `timeout`. Concurrent calls share one probe.
@@ -76,6 +86,7 @@ class PeerClient {
   void probe_suspected_peers();
 
   replication::Replica& replica_;
+  const NodeSites& sites_;
   const AdmissionController& admission_;
   net::HttpClient http_;
   std::stop_source stop_source_;

@@ -1,5 +1,7 @@
 #include "server/sites/site_service.h"
 
+#include <fmt/ranges.h>
+
 #include <nlohmann/json.hpp>
 
 #include "server/sites/client_address.h"
@@ -17,9 +19,12 @@ constexpr uint64_t kMaxReportedBytes = 1024 * kGibibyte;
 
 }  // namespace
 
-SiteService::SiteService(const replication::ReplicatedLog& log,
+SiteService::SiteService(const replication::ReplicatedLog& log, const NodeSites& node_sites,
                          std::vector<net::IpNetwork> trusted_proxies, Metrics& metrics)
-    : log_(log), trusted_proxies_(std::move(trusted_proxies)), metrics_(metrics) {}
+    : log_(log),
+      node_sites_(node_sites),
+      trusted_proxies_(std::move(trusted_proxies)),
+      metrics_(metrics) {}
 
 std::optional<net::IpAddress> SiteService::find_address(const net::Request& request) const {
   return find_client_address(
@@ -64,6 +69,13 @@ std::shared_ptr<prometheus::Counter> SiteService::start_response(const net::Requ
   }
   Activity& activity = get_activity(site->name());
   response.headers.set(wire::kSiteHeader, site->name());
+  if (request.path.ends_with(wire::kNodesEndpoint)) {
+    std::vector<std::string> urls = node_sites_.get_map()->list_preferred_urls(site->name());
+    urls.resize(std::min(urls.size(), wire::kMaxSiteNodeCount));
+    if (!urls.empty()) {
+      response.headers.set(wire::kSiteNodesHeader, fmt::to_string(fmt::join(urls, " ")));
+    }
+  }
   if (site->allows_peers()) {
     if (!request.is_resumed && request.path.ends_with(wire::kHistoryPlanEndpoint)) {
       activity.storms.record_sync_start(now);

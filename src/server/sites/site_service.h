@@ -6,19 +6,20 @@
 #include "replication/model/sites.h"
 #include "replication/replicated_log.h"
 #include "server/metrics/metrics.h"
+#include "server/sites/node_sites.h"
 #include "server/sites/saturation_log.h"
 #include "server/sites/storm_detector.h"
 
 namespace weir::server {
 
-// Tells each client its site, and whether to use that site's hosts, and counts the traffic of each
-// site. It reads the node's state without a barrier, so a change of a site takes effect as the
-// nodes apply it. Thread-safe.
+// Tells each client its site, that site's nodes, and whether to use that site's hosts, and counts
+// the traffic of each site. It reads the node's state without a barrier, so a change of a site
+// takes effect as the nodes apply it. Thread-safe.
 class SiteService {
  public:
   // The references must outlive the service.
-  SiteService(const replication::ReplicatedLog& log, std::vector<net::IpNetwork> trusted_proxies,
-              Metrics& metrics);
+  SiteService(const replication::ReplicatedLog& log, const NodeSites& node_sites,
+              std::vector<net::IpNetwork> trusted_proxies, Metrics& metrics);
 
   // Sets the site's headers in the response to an authorized request for a repository. Returns the
   // counter to which the caller adds the bytes of that response, or null if none counts them.
@@ -50,6 +51,7 @@ class SiteService {
   Activity& get_activity(const std::string& site_name);
 
   const replication::ReplicatedLog& log_;
+  const NodeSites& node_sites_;
   const std::vector<net::IpNetwork> trusted_proxies_;
   Metrics& metrics_;
 

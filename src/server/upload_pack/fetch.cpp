@@ -7,6 +7,7 @@
 #include "server/repository/catalog_wait.h"
 #include "server/upload_pack/revision.h"
 #include "storage/pack/pack_assembler.h"
+#include "util/outage.h"
 
 namespace weir::server::upload_pack {
 namespace {
@@ -218,19 +219,27 @@ void Fetch::add_tags(storage::ObjectSet& objects) {
 }
 
 void Fetch::write_pack(const storage::ObjectSet& objects, Sink& output) const {
+  storage::PackOptions options{.allow_offset_deltas = request_.allows_offset_deltas};
+  if (request_.allows_thin_pack) {
+    options.thin_bases = graph::find_delta_bases(reader_, history_, selection_, objects);
+  }
   if (EdgeCache* edge_cache = exchange_.get_edge_cache()) {
     std::vector<storage::EntryLocation> entries;
-    for (const Ordinal object : objects) {
+    const auto add_entry = [&](Ordinal object) {
       if (const storage::EntryLocation entry = reader_.locate(object);
           !entry.segment->is_local(entry.index)) {
         entries.push_back(entry);
       }
-    }
+    };
+    std::for_each(objects.begin(), objects.end(), add_entry);
     edge_cache->prefetch_entries(exchange_.get_repository().get_id(), entries);
-  }
-  storage::PackOptions options{.allow_offset_deltas = request_.allows_offset_deltas};
-  if (request_.allows_thin_pack) {
-    options.thin_bases = graph::find_delta_bases(reader_, history_, selection_, objects);
+    entries.clear();
+    for (const auto& [object, base] : options.thin_bases) {
+      add_entry(base);
+    }
+    // An object whose base is unreadable is sent whole.
+    skip_if_unreadable(
+        [&] { edge_cache->prefetch_entries(exchange_.get_repository().get_id(), entries); });
   }
   OutageWait& outage_wait = AdmissionController::RequestScope::get_outage_wait();
   uint64_t written_bytes = 0;

@@ -1,0 +1,128 @@
+"""Each byte crosses the link of an office once."""
+
+import os
+import threading
+
+import pytest
+from support.network.studio import Studio, generate_files, run_in_parallel
+
+MEGABYTE = 1_000_000
+OFFICE = {"voter1": "main", "edge1": "office"}
+FILL_METRIC = "weir_edge_cache_filled_bytes_total"
+
+
+@pytest.fixture
+def start_studio(start_site_cluster, tmp_path):
+    return lambda sites, **options: Studio(start_site_cluster(sites, **options), tmp_path)
+
+
+def slow_down_link(studio, megabits_per_second=100):
+    studio.network.set_round_trip("office", 0.08)
+    studio.network.set_rate("office", megabits_per_second)
+
+
+def sync_workspaces(studio, workspaces, *arguments):
+    run_in_parallel(
+        lambda path: studio.run("office", "weir", "-C", path, "sync", *arguments), workspaces
+    )
+
+
+def check_files(workspace, files):
+    assert all((workspace / name).read_bytes() == content for name, content in files.items())
+
+
+def test_clients_wait_for_their_edge_while_it_restarts(start_studio):
+    studio = start_studio(OFFICE)
+    edge = studio.cluster.nodes["edge1"]
+    workspaces = [studio.clone(edge, f"user{index}") for index in range(8)]
+    slow_down_link(studio)
+    files = generate_files("merge", 500, 7000) | generate_files("art", 1, 10 * MEGABYTE)
+    studio.push_files(files)
+    edge.stop()
+
+    def sync_during_restart():
+        restart = threading.Timer(3, edge.start)
+        restart.start()
+        sync_workspaces(studio, workspaces)
+        restart.join()
+
+    assert studio.count_incoming_bytes("office", sync_during_restart) < 1.5 * 13.5 * MEGABYTE
+    check_files(workspaces[0], files)
+
+
+def test_clients_leave_an_edge_that_stays_down(start_studio):
+    studio = start_studio(OFFICE)
+    edge = studio.cluster.nodes["edge1"]
+    workspace = studio.clone(edge, "user")
+    studio.run("office", "git", "-C", workspace, "config", "weir.retryTimeout", "6s")
+    files = generate_files("art", 1, 9 * MEGABYTE)
+    studio.push_files(files)
+    edge.kill()
+
+    sync_workspaces(studio, [workspace])
+
+    check_files(workspace, files)
+
+
+def test_a_client_uses_the_edge_of_its_site_whatever_its_url(start_studio):
+    studio = start_studio(OFFICE)
+    files = generate_files("art", 1, 9 * MEGABYTE) | generate_files("code", 200, 5000)
+    studio.push_files(files)
+    url = studio.cluster.voters[0].get_repository_url("game")
+
+    def clone_four_times():
+        for index in range(4):
+            studio.run("office", "weir", "clone", url, studio.directory / f"user{index}")
+
+    assert studio.count_incoming_bytes("office", clone_four_times) < 1.2 * 10 * MEGABYTE
+
+
+def test_a_slow_fill_is_not_hedged_across_the_link(start_studio):
+    studio = start_studio({"voter1": "main", "voter2": "main", "voter3": "main", **OFFICE})
+    workspaces = [studio.clone(studio.cluster.nodes["edge1"], f"user{n}") for n in range(6)]
+    for index in range(3):
+        studio.push_files({"level.bin": os.urandom(9 * MEGABYTE)}, branch=f"art{index}")
+    slow_down_link(studio, megabits_per_second=25)
+
+    def sync_branches():
+        run_in_parallel(
+            lambda n: sync_workspaces(studio, [workspaces[n]], f"origin/art{n % 3}"), range(6)
+        )
+
+    assert studio.count_incoming_bytes("office", sync_branches) < 1.2 * 27 * MEGABYTE
+
+
+@pytest.mark.parametrize("program", ["git", "weir"])
+def test_the_main_site_does_not_fill_through_an_office(start_studio, program):
+    studio = start_studio({**OFFICE, "edge2": "farm", "edge3": "office"})
+    studio.push_files(generate_files("art", 1, 20 * MEGABYTE) | generate_files("code", 900, 7000))
+
+    def clone_at_the_farm():
+        studio.clone(studio.cluster.nodes["edge2"], "agent", program=program)
+
+    assert studio.count_incoming_bytes("office", clone_at_the_farm) < MEGABYTE
+
+
+def test_the_edges_of_an_office_fill_from_each_other(start_studio):
+    studio = start_studio({**OFFICE, "edge2": "office", "edge3": "other"})
+    studio.push_files(generate_files("art", 1, 20 * MEGABYTE))
+
+    def clone_from_each_edge():
+        for name in ("edge1", "edge2"):
+            studio.clone(studio.cluster.nodes[name], name, program="git")
+
+    assert studio.count_incoming_bytes("office", clone_from_each_edge) < 1.2 * 20 * MEGABYTE
+    assert studio.cluster.nodes["edge3"].get_metric(FILL_METRIC) == 0
+
+
+def test_the_bases_of_a_thin_pack_are_filled_together(start_studio):
+    studio = start_studio(OFFICE, settings=["log.level = 'debug'"])
+    edge, voter = studio.cluster.nodes["edge1"], studio.cluster.voters[0]
+    studio.push_files(generate_files("merge", 500, 7000))
+    path = studio.directory / "user"
+    studio.run("office", "git", "clone", "-q", voter.get_repository_url("game"), path)
+    studio.push_files(generate_files("merge", 500, 7000))
+
+    studio.run("office", "git", "-C", path, "pull", "-q", edge.get_repository_url("game"), "main")
+
+    assert 0 < voter.log.read_text().count("/ranges' by") < 25
