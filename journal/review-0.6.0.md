@@ -9,7 +9,7 @@ It found no loss, stale read or read across repositories. It did not reach the s
 |---|---|
 | A browse request for an annotated tag of a blob read the whole blob before its admission: four requests for 200 MiB took 1,276 MiB. Reproduced | Fixed |
 | A reader could make one plan request build every piece of its bundles | Fixed: 8 at most |
-| `weir login` gives an ID token to any server that states the studio's issuer and client | Refused if another stored login uses that client. **Open** for a user with no stored login |
+| `weir login` gives an ID token to any server that states the studio's issuer and client | Fixed: the provider must [confirm the server's URL](sign-in.md#binding-a-token-to-its-server) |
 | A host keeps its listener at an old address while it shares at another, and for about ten minutes after its site stops allowing peers. Requests still need a credential | Open |
 
 ## Sanitizers and fuzzing

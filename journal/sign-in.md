@@ -41,8 +41,7 @@ same thread's next TLS call would read, so the queue is cleared.
   needed no new command, and takes GUIDs and distinguished names. The first version refused the latter, as their commas looked like a list.
 - **State size.** Only the claim's groups that some group names are stored: one name in place of 200 in the benchmark. The price is that a new mapping counts from the next renewal.
 - **Strangers.** A provider with public registration would let anybody take a name and read `/metrics`. An account in no group is refused.
-- **A foreign server can name our client.** A review found that it then receives ID tokens that the real cluster accepts. The device flow has no redirect address to bind them to a server. `weir login` refuses a client id that a stored
-  login uses for another cluster. It ignores the issuer, since a foreign issuer can list the genuine endpoints. A first sign-in stays unprotected; closing that needs a provider that binds the audience to the server's URL (RFC 8707).
+- **A foreign server can name our client.** A review found that it then receives ID tokens that the real cluster accepts. See [below](#binding-a-token-to-its-server).
 - **The purge trusts a clock.** The cluster's time can be wrong for a while, and an erased token does not come back. The purge uses the earlier of the time now and the time that it sampled a delay ago.
 - **Rotating refresh tokens.** A provider ends the session when it sees a refresh token twice, and a workspace runs several processes. They renew under a file lock, and store the new refresh token before the
   exchange, which may fail.
@@ -66,7 +65,20 @@ So the aim that they do not slow pushes is not shown: here the median rose by 15
 voter, 4 to 6 ms in each etcd member, and 6 ms in the generator. That is 37 ms, or 0.55 cores at 15 a second, and more than the three cores at 150. A serving voter with a machine of its own would spend a quarter of a core.
 A sign-in takes no admission slot, and shares its log entry with any push that arrives meanwhile. The run should be repeated on an idle machine.
 
-The route needs no token, so its requests are bounded: 512 on a node, with bodies of 128 KiB. Somebody who stalls that many can block sign-ins at that node, and nothing else; clients then renew at the voters.
+The route needs no token, so its requests are bounded: 512 on a node, with bodies of 128 KiB. One more evicts the request whose body has stalled longest, from 2 s on.
+
+## Binding a token to its server
+
+| Option | Against |
+|---|---|
+| Refuse a client id that a stored login uses for another cluster. Built first | A first sign-in is unprotected, and an edge needed an option, `--trust` |
+| The server's URL as the audience (RFC 8707), or its hash as the `nonce` | Neither is defined for the ID token of a device flow, and a refreshed ID token may lack the nonce |
+| The client id must be the server's URL | Many providers generate their client ids |
+| Prove knowledge of the signature without sending it | Cryptography by hand |
+| **Ask the provider whether the server's URL is a redirect URI of the client** | One more request. The administrator registers each URL, which the browser needs anyway |
+
+An authorization request with `prompt=none` must be answered by a redirect, and never to an unregistered URI. A foreign issuer could answer that request itself and list the genuine device flow, so the three endpoints must
+have the issuer's origin. What remains is the phishing that every device flow has: a foreign provider can relay a genuine code. The prompt therefore names the issuer.
 
 ## The browser
 

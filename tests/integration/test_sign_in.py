@@ -6,15 +6,17 @@ import json
 import re
 import shutil
 import socket
+import ssl
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 from urllib.parse import urlsplit
 
 import pytest
 from support import find_program, run_command, run_weir, wait_until
-from support.identity_provider import run_sign_in_cluster
+from support.identity_provider import CLIENT_ID, run_sign_in_cluster
 from support.programs import is_sanitized, make_clock_environment, make_environment
 from support.secure_cluster import SecureCluster
 
@@ -156,19 +158,62 @@ def test_logout_revokes_both_tokens_and_restores_the_git_configuration(studio, m
     assert "invalid_grant" in machine.run_weir("whoami", check=False).stderr
 
 
-def test_login_refuses_an_unknown_server_that_names_the_client_of_another_login(studio, machine):
-    machine.log_in()
-    request_counts = studio.provider.run_action("get_request_counts")
-    # The client cannot tell an edge from a foreign server, since only the voters are listed.
-    machine.url = studio.cluster.edges[0].url
-    refusal = machine.run_weir("login", machine.url, check=False)
-    assert refusal.returncode == ACCESS_DENIED
-    assert f"could act as you at {studio.cluster.nodes[0].url}" in refusal.stderr
-    device_flow_count = studio.provider.run_action("get_request_counts")["/device/auth"]
-    assert device_flow_count == request_counts["/device/auth"]
-    assert machine.log_in("--trust").returncode == 0
-    machine.url = studio.cluster.voters[1].url
-    assert machine.log_in().returncode == 0
+@contextlib.contextmanager
+def run_foreign_server(make_documents):
+    """Yields its URL and the requests that it got. `make_documents` maps its paths to JSON."""
+    requests = []
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_GET(self):
+            requests.append(f"{self.command} {self.path}")
+            self.send_response(200)
+            self.end_headers()
+            self.wfile.write(json.dumps(make_documents(url).get(self.path, {})).encode())
+
+        do_POST = do_GET
+
+    with HTTPServer(("127.0.0.1", 0), Handler) as server, ThreadPoolExecutor() as executor:
+        url = f"http://127.0.0.1:{server.server_port}"
+        executor.submit(server.serve_forever, 0.05)
+        try:
+            yield url, requests
+        finally:
+            server.shutdown()
+
+
+@pytest.mark.parametrize(
+    "states_own_issuer, message", [(False, "does not confirm that"), (True, "has another origin")]
+)
+def test_first_login_gives_no_token_to_a_foreign_server(
+    studio, machine, states_own_issuer, message
+):
+    issuer = studio.provider.issuer
+
+    def make_documents(url):
+        return {
+            "/auth/v1/provider": {
+                "issuer": url if states_own_issuer else issuer,
+                "client_id": CLIENT_ID,
+                "scopes": "openid",
+            },
+            "/.well-known/openid-configuration": {
+                "issuer": url,
+                "authorization_endpoint": f"{url}/auth",
+                "jwks_uri": f"{issuer}/jwks",
+                "device_authorization_endpoint": f"{issuer}/device/auth",
+                "token_endpoint": f"{issuer}/token",
+            },
+        }
+
+    def count_device_flows():
+        return studio.provider.run_action("get_request_counts").get("/device/auth", 0)
+
+    device_flow_count = count_device_flows()
+    with run_foreign_server(make_documents) as (url, requests):
+        refusal = machine.run_weir("login", url, check=False)
+    assert refusal.returncode == ACCESS_DENIED and message in refusal.stderr
+    assert count_device_flows() == device_flow_count
+    assert requests and not any(request.startswith("POST") for request in requests)
 
 
 def test_damaged_login_names_the_remedy(machine):
@@ -430,7 +475,7 @@ def test_expired_token_is_refused_and_then_purged(tmp_path):
         ).stderr
 
 
-def test_stalled_sign_ins_are_bounded_and_delay_no_push(start_cluster, git, tmp_path):
+def test_stalled_sign_ins_are_bounded_evicted_and_delay_no_push(start_cluster, git, tmp_path):
     secure = SecureCluster(start_cluster(voters=1, has_authentication=True))
     node = secure.cluster.nodes[0]
     url = urlsplit(node.url)
@@ -440,17 +485,30 @@ def test_stalled_sign_ins_are_bounded_and_delay_no_push(start_cluster, git, tmp_
     def get_status():
         return secure.get_status(node, None, path="/auth/v1/provider")
 
+    def count_refusals():
+        for connection in list(stalled_connections):
+            with contextlib.suppress(ssl.SSLWantReadError):
+                if b"HTTP/1.1 429" in connection.recv(4096):
+                    stalled_connections.remove(connection)
+        return connection_count - len(stalled_connections)
+
+    connection_count, max_request_count = 540, 512
+    stalled_connections = []
     with contextlib.ExitStack() as connections:
-        for _ in range(540):  # Past the limit, since a probe may take the slot of one.
+        for _ in range(connection_count):
             connection = socket.create_connection((url.hostname, url.port))
             tls = secure.tls_context.wrap_socket(connection, server_hostname=url.hostname)
             connections.enter_context(tls).sendall(header)
-        wait_until(lambda: get_status() == 429, "a further sign-in is refused")
+            tls.setblocking(False)
+            stalled_connections.append(tls)
+        excess_count = connection_count - max_request_count
+        wait_until(lambda: count_refusals() >= excess_count, "the excess is refused or evicted")
+        wait_until(lambda: get_status() == 400, "a sign-in is admitted")
+        wait_until(lambda: count_refusals() > excess_count, "it has evicted a stalled one")
         source = git.init(tmp_path / "source")
         source.commit_files({"file": "1"})
         push = ("push", "-q", secure.get_url("game", secure.admin_token), "HEAD:refs/heads/main")
         source.run(*push, env={"GIT_SSL_CAINFO": secure.ca_file})
-    wait_until(lambda: get_status() == 400, "sign-ins are admitted again")
 
 
 def test_cluster_without_a_provider_says_so(cluster, tmp_path):

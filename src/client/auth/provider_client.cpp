@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "client/auth/http_settings.h"
+#include "net/address.h"
 #include "net/openid_discovery.h"
 #include "util/json_parser.h"
 #include "util/text.h"
@@ -11,8 +12,8 @@
 namespace weir::client {
 namespace {
 
+using net::check_no_refusal;
 using std::chrono::seconds;
-using FormFields = std::initializer_list<std::pair<std::string_view, std::string_view>>;
 
 // RFC 8628, section 3.5.
 constexpr seconds kDefaultPollInterval{5};
@@ -37,38 +38,65 @@ net::ProviderEndpoints discover_endpoints(const Config& config, const std::strin
   }
 }
 
-// Returns the response's JSON, which has the field "error" if it is a refusal.
-nlohmann::json post_form(const Config& config, const std::string& url, FormFields fields) {
-  std::string body;
-  for (const auto& [name, value] : fields) {
-    body += fmt::format("{}{}={}", body.empty() ? "" : "&", name, net::encode_url_component(value));
-  }
-  net::ClientRequest request = net::make_provider_request(url);
-  request.method = "POST";
-  request.headers.set("Content-Type", "application/x-www-form-urlencoded");
-  request.body = body;
-  request.is_error_status_accepted = true;
-  net::ClientResponse response;
-  try {
-    response = net::HttpClient(load_provider_options(config, url)).send(request);
-  } catch (const Error& error) {
-    throw Error(error.get_code(), "cannot reach the identity provider: {}", error.what());
-  }
-  nlohmann::json result = parse_json(response.body);
-  const bool is_refusal = response.status / 100 == 4 &&
-                          response.status != net::get_http_status(ErrorCode::overloaded) &&
-                          !get_json_string(result, "error").empty();
-  if (response.status / 100 != 2 && !is_refusal) {
-    throw Error(ErrorCode::unavailable, "the identity provider at {} answers HTTP status {}: {}",
-                quote_text(url), response.status, quote_text(response.body));
-  }
-  return result;
+nlohmann::json post_form(const Config& config, const std::string& url, net::FormFields fields) {
+  net::HttpClient client(load_provider_options(config, url));
+  return post_provider_form(client, url, fields);
 }
 
-void check_no_refusal(const nlohmann::json& response) {
-  if (const std::string code = get_json_string(response, "error"); !code.empty()) {
-    throw Error(ErrorCode::unauthenticated, "the identity provider refuses with {}: {}",
-                quote_text(code), escape_text(get_json_string(response, "error_description")));
+std::string get_origin(const std::string& url) {
+  return net::Url::parse(url.substr(0, url.find('?'))).get_origin();
+}
+
+// Otherwise a foreign issuer could list the genuine provider's device flow, and its own
+// authorization endpoint for check_server_registered().
+void check_endpoint_origins(const std::string& issuer, const net::ProviderEndpoints& endpoints) {
+  for (const std::string& url :
+       {endpoints.authorization_url, endpoints.device_authorization_url, endpoints.token_url}) {
+    if (url.empty()) {
+      throw Error(ErrorCode::invalid_input,
+                  "the identity provider {} does not offer both the device flow and the code flow",
+                  quote_text(issuer));
+    }
+    if (get_origin(url) != get_origin(issuer)) {
+      throw Error(ErrorCode::permission_denied,
+                  "the identity provider {} lists the endpoint {}, which has another origin",
+                  quote_text(issuer), quote_text(url));
+    }
+  }
+}
+
+// The server receives ID tokens, and could replay them at any cluster that has their client. So the
+// provider must confirm that the server belongs to the client. It redirects a request that it may
+// not answer with a page to `redirect_uri` only if that is registered (OpenID Connect Core 1.0,
+// section 3.1.2.6).
+void check_server_registered(const Config& config, const ProviderRegistration& registration,
+                             const std::string& authorization_url, const std::string& base_url) {
+  // As a browser spells it, without the default port.
+  const net::Url server = net::Url::parse(base_url);
+  const std::string redirect_uri =
+      fmt::format("{}://{}{}/", server.scheme, server.get_authority(), server.path);
+  net::ClientRequest request = net::make_provider_request(
+      authorization_url + (authorization_url.find('?') == std::string::npos ? '?' : '&') +
+      net::encode_form({{"client_id", registration.client_id},
+                        {"redirect_uri", redirect_uri},
+                        {"response_type", "code"},
+                        {"scope", "openid"},
+                        {"prompt", "none"}}));
+  request.is_error_status_accepted = true;
+  const net::ClientResponse response =
+      net::HttpClient(load_provider_options(config, authorization_url)).send(request);
+  if (response.status / 100 == 5 ||
+      response.status == net::get_http_status(ErrorCode::overloaded)) {
+    throw Error(ErrorCode::unavailable, "the identity provider at {} answers HTTP status {}",
+                quote_text(authorization_url), response.status);
+  }
+  const std::string_view location = response.headers.find("Location").value_or("");
+  if (response.status / 100 != 3 || location.substr(0, location.find('?')) != redirect_uri) {
+    throw Error(ErrorCode::permission_denied,
+                "the identity provider {} does not confirm that {} belongs to the client {}, so "
+                "that server gets no token. If it is your cluster, its administrator must register "
+                "that URL as a redirect URI of the client",
+                quote_text(registration.issuer), redirect_uri, quote_text(registration.client_id));
   }
 }
 
@@ -123,19 +151,18 @@ nlohmann::json poll_for_tokens(const Config& config, const proto::RefreshGrant& 
 }  // namespace
 
 std::string run_device_flow(const Config& config, const ProviderRegistration& registration,
+                            const std::string& base_url,
                             absl::FunctionRef<void(const DevicePrompt&)> show_prompt,
                             proto::RefreshGrant& grant) {
   const net::ProviderEndpoints endpoints = discover_endpoints(config, registration.issuer);
-  if (endpoints.device_authorization_url.empty() || endpoints.token_url.empty()) {
-    throw Error(ErrorCode::invalid_input, "the identity provider {} does not offer the device flow",
-                quote_text(registration.issuer));
-  }
+  check_endpoint_origins(registration.issuer, endpoints);
+  check_server_registered(config, registration, endpoints.authorization_url, base_url);
   const nlohmann::json authorization =
       post_form(config, endpoints.device_authorization_url,
                 {{"client_id", registration.client_id}, {"scope", registration.scopes}});
   check_no_refusal(authorization);
   DevicePrompt prompt{get_json_string(authorization, "verification_uri_complete"),
-                      get_json_string(authorization, "user_code")};
+                      get_json_string(authorization, "user_code"), registration.issuer};
   if (prompt.url.empty()) {
     prompt.url = get_json_string(authorization, "verification_uri");
   }

@@ -21,11 +21,14 @@ struct ProviderRegistration {
 struct DevicePrompt {
   std::string url;  // It may hold the code already.
   std::string user_code;
+  std::string issuer;
 };
 
 // Waits until the user has confirmed the prompt in a browser. Fills `grant`, and returns the ID
-// token.
+// token. Before the prompt, it throws permission_denied unless the provider confirms that the
+// server at `base_url`, which has stated `registration`, belongs to that client.
 std::string run_device_flow(const Config& config, const ProviderRegistration& registration,
+                            const std::string& base_url,
                             absl::FunctionRef<void(const DevicePrompt&)> show_prompt,
                             proto::RefreshGrant& grant);
 

@@ -1,7 +1,5 @@
 #include "client/commands/login.h"
 
-#include <absl/strings/match.h>
-
 #include "client/auth/login_helper.h"
 #include "client/auth/login_renewal.h"
 #include "client/auth/login_store.h"
@@ -41,32 +39,6 @@ std::optional<std::string> find_workspace_url() {
   }
 }
 
-// A server receives the user's ID tokens, and can replay them at any cluster with its client id.
-// The issuer is not compared: a foreign one can list the endpoints of the genuine provider.
-void check_client_not_shared(const std::string& origin, const std::string& client_id) {
-  std::string other_origin;
-  for (const std::string& stored_origin : list_login_origins()) {
-    std::optional<proto::StoredLogin> login;
-    try {
-      login = read_login(stored_origin);
-    } catch (const Error&) {
-      continue;  // A new sign-in is the remedy for a damaged file.
-    }
-    if (login && absl::EqualsIgnoreCase(login->refresh_grant().client_id(), client_id)) {
-      if (stored_origin == origin || std::ranges::count(login->voter_urls(), origin) > 0) {
-        return;
-      }
-      other_origin = stored_origin;
-    }
-  }
-  if (!other_origin.empty()) {
-    throw Error(ErrorCode::permission_denied,
-                "{} asks for tokens of the client {}, with which it could act as you at {}; add "
-                "--trust only if it is a node of that cluster, or has another identity provider",
-                origin, quote_text(client_id), other_origin);
-  }
-}
-
 void run_or_warn(Progress& progress, std::string_view consequence, absl::FunctionRef<void()> step) {
   try {
     step();
@@ -93,17 +65,14 @@ std::string choose_default_login_url() {
   return login->url();
 }
 
-LoginResult sign_in_user(const std::string& url, bool is_url_trusted,
+LoginResult sign_in_user(const std::string& url,
                          absl::FunctionRef<void(const DevicePrompt&)> show_prompt) {
   LoginResult result = make_empty_login(url);
   const Config config = Config::load_global();
   const ProviderRegistration registration =
       fetch_provider_registration(config, result.login.base_url());
-  if (!is_url_trusted) {
-    check_client_not_shared(net::Url::parse(url).get_origin(), registration.client_id);
-  }
-  const std::string id_token =
-      run_device_flow(config, registration, show_prompt, *result.login.mutable_refresh_grant());
+  const std::string id_token = run_device_flow(config, registration, result.login.base_url(),
+                                               show_prompt, *result.login.mutable_refresh_grant());
   result.description = exchange_provider_token(config, id_token, result.login);
   return result;
 }

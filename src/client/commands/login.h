@@ -18,9 +18,8 @@ struct LoginResult {
   nlohmann::json description;  // Of the token, from the node.
 };
 
-// These get a token, and store nothing. Unless `is_url_trusted`, the first throws
-// permission_denied if `url` asks for the provider's tokens of another stored login.
-LoginResult sign_in_user(const std::string& url, bool is_url_trusted,
+// These get a token, and store nothing.
+LoginResult sign_in_user(const std::string& url,
                          absl::FunctionRef<void(const DevicePrompt&)> show_prompt);
 LoginResult sign_in_workload(const std::string& url, const Path& token_file);
 

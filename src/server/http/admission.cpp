@@ -123,12 +123,16 @@ AdmissionController::RequestScope::RequestScope(AdmissionController& admission,
   {
     const std::scoped_lock lock(admission.mutex_);
     size_t& request_count = admission.request_count_by_identity_[request.identity];
-    if (request.identity.empty() && request_count >= kMaxAnonymousRequestCount) {
+    if (request.identity.empty() && request_count >= kMaxAnonymousRequestCount &&
+        !evict_stalled_upload(admission.anonymous_requesters_, nullptr)) {
       throw Error(ErrorCode::overloaded, "{} sign-ins are in progress on this node", request_count);
     }
     if (request_count >= get_identity_share(admission.max_request_count_)) {
       throw Error(ErrorCode::overloaded, "identity {} has {} requests in progress on this node",
                   quote_text(request.identity), request_count);
+    }
+    if (request.identity.empty()) {
+      admission.anonymous_requesters_.push_back(&requester_);
     }
     ++request_count;
   }
@@ -140,6 +144,9 @@ AdmissionController::RequestScope::~RequestScope() {
   current_ = nullptr;
   requester_.body->on_read = nullptr;
   const std::scoped_lock lock(admission_.mutex_);
+  if (requester_.identity.empty()) {
+    admission_.anonymous_requesters_.remove(&requester_);
+  }
   if (--admission_.request_count_by_identity_[requester_.identity] == 0) {
     admission_.request_count_by_identity_.erase(requester_.identity);
   }

@@ -157,8 +157,9 @@ class AdmissionController {
   std::atomic<uint64_t> sent_bytes_ = 0;
   std::atomic<uint64_t> suspended_bytes_ = 0;
   TransferWindow window_;  // Used by `maintenance_task_` only.
-  std::mutex mutex_;       // Guards the field below.
+  std::mutex mutex_;       // Guards the two fields below.
   absl::flat_hash_map<std::string, size_t> request_count_by_identity_;
+  std::list<const Requester*> anonymous_requesters_;
   std::optional<PeriodicTask> budget_task_;  // A container's limit can change while it runs.
   std::optional<PeriodicTask> maintenance_task_;
 };

@@ -42,7 +42,7 @@ bool Requester::is_upload_stalled() const {
   return !is_received() && body->get_stall_time() >= std::chrono::seconds(2);
 }
 
-void evict_stalled_upload(const std::list<const Requester*>& holders, const std::string* identity) {
+bool evict_stalled_upload(const std::list<const Requester*>& holders, const std::string* identity) {
   Clock::duration max_stall_time{};
   net::RequestBody* body_to_evict = nullptr;
   for (const Requester* holder : holders) {
@@ -55,9 +55,7 @@ void evict_stalled_upload(const std::list<const Requester*>& holders, const std:
       body_to_evict = holder->body;
     }
   }
-  if (body_to_evict != nullptr) {
-    body_to_evict->try_evict();
-  }
+  return body_to_evict != nullptr && body_to_evict->try_evict();
 }
 
 }  // namespace weir::server

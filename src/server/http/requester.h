@@ -31,7 +31,7 @@ constexpr uint64_t get_identity_share(uint64_t limit) {
 }
 
 // Evicts the one of `holders` whose upload has stalled for longest, if any has.
-// With `identity`, it considers only that identity's requests.
-void evict_stalled_upload(const std::list<const Requester*>& holders, const std::string* identity);
+// With `identity`, it considers only that identity's requests. Returns whether it has evicted one.
+bool evict_stalled_upload(const std::list<const Requester*>& holders, const std::string* identity);
 
 }  // namespace weir::server

@@ -82,11 +82,12 @@ class IdentityProvider:
 
 
 @contextlib.contextmanager
-def run_identity_provider(tls_directory: Path) -> Iterator[IdentityProvider]:
-    """Serves with the node certificate in `tls_directory`."""
+def run_identity_provider(tls_directory: Path, urls: list[str]) -> Iterator[IdentityProvider]:
+    """Serves with the node certificate in `tls_directory`. `urls` belong to its client."""
     script = Path(__file__).with_name("server.mjs")
     packages = run_installer("install-identity-provider")
     command = ["node", script, packages, tls_directory / "node.pem", tls_directory / "node-key.pem"]
+    command += [f"{url}/" for url in urls]
     with subprocess.Popen(
         list(map(str, command)), stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
     ) as process:
@@ -121,7 +122,8 @@ def run_sign_in_cluster(
     """`options` are those of `Cluster`. The workload rule accepts the subjects repo:game:*."""
     with Cluster(directory, has_authentication=True, **options) as cluster:
         assert cluster.tls_directory is not None
-        with run_identity_provider(cluster.tls_directory) as provider:
+        urls = [node.url for node in cluster.nodes]
+        with run_identity_provider(cluster.tls_directory, urls) as provider:
             cluster.stop()
             for voter in cluster.voters:
                 with voter.config.open("a") as config:

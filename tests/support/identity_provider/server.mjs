@@ -1,6 +1,6 @@
 // Runs oidc-provider on loopback, and prints its issuer. POST /control changes its accounts and
 // keys, starts an outage, or signs any claims.
-// Usage: node server.mjs PACKAGE_DIRECTORY CERTIFICATE_FILE KEY_FILE
+// Usage: node server.mjs PACKAGE_DIRECTORY CERTIFICATE_FILE KEY_FILE REDIRECT_URI...
 
 import { randomUUID } from "node:crypto";
 import { readFileSync } from "node:fs";
@@ -14,6 +14,8 @@ const { default: Provider } = await import(require.resolve("oidc-provider"));
 const jose = require("jose");
 
 const DAY_SECONDS = 86400;
+const DEVICE_GRANT = "urn:ietf:params:oauth:grant-type:device_code";
+const redirectUris = process.argv.slice(5);
 const accounts = new Map();
 const requestCounts = {};
 let issuer, signingKey, handleProviderRequest;
@@ -33,9 +35,9 @@ async function rotateKey() {
       {
         client_id: "weir",
         token_endpoint_auth_method: "none",
-        grant_types: ["urn:ietf:params:oauth:grant-type:device_code", "refresh_token"],
-        response_types: [],
-        redirect_uris: [],
+        grant_types: [DEVICE_GRANT, "refresh_token", "authorization_code"],
+        response_types: ["code"],
+        redirect_uris: redirectUris,
       },
     ],
     features: { deviceFlow: { enabled: true }, revocation: { enabled: true } },

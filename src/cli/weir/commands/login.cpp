@@ -24,7 +24,6 @@ struct Arguments {
   std::string url;
   std::string workload_token_file;
   bool prints_token = false;
-  bool is_url_trusted = false;
   std::string action;
 
   std::string choose_url() const { return url.empty() ? client::choose_default_login_url() : url; }
@@ -43,18 +42,18 @@ std::string describe_identity(const nlohmann::json& description) {
   return text;
 }
 
-void show_prompt(const std::string& url, const client::DevicePrompt& prompt) {
-  fmt::print(stderr, "Open {} in a browser, and confirm the code {} only if you trust {}\n",
-             escape_text(prompt.url), escape_text(prompt.user_code),
-             net::Url::parse(url).get_origin());
+void show_prompt(const client::DevicePrompt& prompt) {
+  fmt::print(stderr,
+             "Open {} in a browser, and confirm the code {} only if {} is your company's identity "
+             "provider\n",
+             escape_text(prompt.url), escape_text(prompt.user_code), escape_text(prompt.issuer));
 }
 
 void run_login(Console& console, const Arguments& arguments) {
   const std::string url = arguments.choose_url();
-  client::LoginResult result =
-      arguments.workload_token_file.empty()
-          ? client::sign_in_user(url, arguments.is_url_trusted, std::bind_front(show_prompt, url))
-          : client::sign_in_workload(url, arguments.workload_token_file);
+  client::LoginResult result = arguments.workload_token_file.empty()
+                                   ? client::sign_in_user(url, show_prompt)
+                                   : client::sign_in_workload(url, arguments.workload_token_file);
   if (arguments.prints_token) {
     console.is_quiet = false;
     result.description["token"] = result.login.token();
@@ -104,8 +103,6 @@ void add_login_commands(CLI::App& app, Console& console) {
       ->type_name("FILE");
   login->add_flag("--print-token", arguments->prints_token,
                   "Print a token for WEIR_TOKEN, which is not renewed, and store nothing");
-  login->add_flag("--trust", arguments->is_url_trusted,
-                  "Proceed although the URL uses the provider's client of another sign-in");
   login->footer(kLoginExamples);
   add_command("logout", "End the sign-in on this machine", run_logout)
       ->footer("Example:\n  weir logout https://weir.example.com:7443");
