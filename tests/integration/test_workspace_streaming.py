@@ -2,6 +2,8 @@
 
 import os
 import random
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from support.fault_points import EXIT_CODES, list_temporary_files, record_calls, try_fault_points
@@ -114,6 +116,53 @@ def test_workspaces_without_a_second_copy_share_one_download(origin, tmp_path):
     for piece in (tmp_path / "cache").glob("**/sync-pieces/*"):
         piece.write_bytes(piece.read_bytes()[:-100] + bytes(100))
     assert sync(workspaces[2]) > 12_000_000
+
+
+def test_concurrent_syncs_download_once_and_leave_a_bounded_store(origin, cluster, tmp_path):
+    generator = random.Random(4)
+    commits = [
+        origin.commit(
+            {f"{i % 7}/{i}": generator.randbytes(100_000) for i in range(200)}
+            | {"large": generator.randbytes(24 << 20)}
+        )
+        for _ in range(2)
+    ]
+    env = WITHOUT_BLOBS | {"XDG_CACHE_HOME": str(tmp_path / "cache")}
+    workspaces = [origin.clone("--revision", commits[0], name=name, env=env) for name in "abc"]
+    plan_barrier = threading.Barrier(len(workspaces), timeout=120)
+
+    def answer(request, forward):
+        if request.path.endswith("/bundle-plan"):
+            plan_barrier.wait()
+        return forward()
+
+    for workspace in workspaces:
+        workspace.run("fetch", "-q", "origin", "main")
+    with ScriptedProxy(cluster, answer) as proxy, ThreadPoolExecutor() as pool:
+        env |= {"http_proxy": proxy.url}
+        results = list(pool.map(lambda w: w.get_json("sync", "main", env=env), workspaces))
+    content_bytes = 200 * 100_000 + (24 << 20)
+    assert sum(result["transfer"]["received_bytes"] for result in results) < 1.1 * content_bytes
+    for workspace in workspaces:
+        assert read_working_tree(workspace.path) == origin.read_git_checkout("main")
+    piece_sizes = [piece.stat().st_size for piece in (tmp_path / "cache").glob("**/sync-pieces/*")]
+    assert 16 << 20 < sum(piece_sizes) <= 32 << 20
+
+
+@pytest.mark.parametrize("is_touched", [False, True])
+def test_forced_sync_applies_deltas_to_uncached_files(origin, is_touched):
+    commits = commit_versions(origin, 300, version_count=2)
+    workspace = origin.clone("--revision", commits[0], env=WITHOUT_BLOBS)
+    paths = list(workspace.path.glob("[0-6]/*"))
+    for path in paths if is_touched else []:
+        os.utime(path, (1, 1))
+    for path in paths:
+        with path.open("rb") as file:
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    (workspace.path / "3/3").chmod(0)
+    result = workspace.get_json("sync", "--force", "main", env=WITHOUT_BLOBS)
+    assert result["transfer"]["received_bytes"] < sum(path.stat().st_size for path in paths) / 4
+    origin.check_workspace(workspace, "main")
 
 
 def test_large_and_repeated_blobs_without_a_second_copy(origin):

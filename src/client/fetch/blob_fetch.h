@@ -57,6 +57,9 @@ class BlobConsumer {
   }
   // Announces that this thread is about to call read_base() for `indexes`.
   virtual void prefetch_bases(std::span<const size_t> /*indexes*/) {}
+  // The same for staged blobs. This thread calls close_bases() before any other gets these blobs.
+  virtual void open_bases(std::span<const size_t> indexes) { prefetch_bases(indexes); }
+  virtual void close_bases() {}
   // Ends the use of this thread's last result of read_base() for a downloaded delta, if any.
   virtual void release_base() {}
   // Called instead of consume() for a blob that `delta` built from the result of read_base().

@@ -16,6 +16,8 @@ constexpr size_t kMinStagingThreadCount = 4;
 constexpr Milliseconds kMaxStagingRoundTripTime{5};
 // Consecutive blobs are mostly files of one directory.
 constexpr size_t kStagedBlobsPerTask = 64;
+// Each may hold a descriptor, of which a process has 1,024 by default.
+constexpr size_t kMaxOpenBaseCount = 384;
 // A thread waits for the disk if the old files are not cached.
 constexpr size_t kDeliveryThreadsPerCore = 2;
 // A thread's buffers grow to four times its largest blob, so few threads deliver the long blobs.
@@ -194,7 +196,10 @@ void BlobTransfer::deliver_staged_blobs() {
   }
   deliver_chains(long_indexes, /*blobs_per_task=*/1,
                  std::min(kMaxLongBlobThreadCount, get_core_count()));
-  deliver_chains(short_indexes, kStagedBlobsPerTask, kDeliveryThreadsPerCore * get_core_count());
+  const size_t thread_count = std::min(thread_count_, kDeliveryThreadsPerCore * get_core_count());
+  deliver_chains(short_indexes,
+                 std::clamp<size_t>(kMaxOpenBaseCount / thread_count, 1, kStagedBlobsPerTask),
+                 thread_count);
   reset_spool();
 }
 
@@ -207,7 +212,7 @@ void BlobTransfer::deliver_chains(std::span<const size_t> indexes, size_t blobs_
     std::ranges::copy_if(task_indexes, std::back_inserter(delta_indexes), [&](size_t index) {
       return staged_chains_[index].back()->base_id.has_value();
     });
-    consumer_.prefetch_bases(delta_indexes);
+    consumer_.open_bases(delta_indexes);
     for (const size_t index : task_indexes) {
       const EntrySpool::Chain& chain = staged_chains_[index];
       const auto read_entry = [&](size_t depth) {
@@ -216,6 +221,7 @@ void BlobTransfer::deliver_chains(std::span<const size_t> indexes, size_t blobs_
       requested_.reopen(index);
       receiver_.receive_chain(index, chain.size(), read_entry, buffers);
     }
+    consumer_.close_bases();
     receiver_.flush_run(buffers);
   };
   run_on_workers<RecordReceiver::Buffers>((indexes.size() + blobs_per_task - 1) / blobs_per_task,

@@ -22,7 +22,6 @@ StagedFetch::StagedFetch(FetchContext context, BaseReader read_base, BlobRequest
                                                progress)) {
   transfer_->start_staging();
   fetch_from_sources(*transfer_);
-  context_.remove_unused_pieces();
 }
 
 StagedFetch::~StagedFetch() = default;

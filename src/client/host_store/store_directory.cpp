@@ -85,6 +85,15 @@ bool StoreDirectory::try_read_file(const Path& name, Bytes& output) const {
   return false;
 }
 
+std::optional<File> StoreDirectory::try_create_lock_file(const Path& name) const {
+  try {
+    create_parent_directories(get_path(name));
+  } catch (const std::runtime_error&) {
+    return std::nullopt;
+  }
+  return try_open_file(name, OpenMode::read_write_or_create);
+}
+
 bool StoreDirectory::add_file(const Path& name, ByteView content) {
   return add_file(name, [&](File& file) { file.write(content); });
 }

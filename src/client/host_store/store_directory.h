@@ -58,6 +58,8 @@ class StoreDirectory {
   std::optional<File> try_open_file(const Path& name, OpenMode mode) const;
   // The same, and appends the content to `output`.
   bool try_read_file(const Path& name, Bytes& output) const;
+  // Opens an empty file, which it creates if necessary. Returns nullopt after any failure.
+  std::optional<File> try_create_lock_file(const Path& name) const;
   // Each of these replaces the file in one step, and returns whether it did.
   bool add_file(const Path& name, ByteView content);
   bool add_file(const Path& name, absl::FunctionRef<void(File&)> write_content);

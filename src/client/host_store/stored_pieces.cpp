@@ -2,6 +2,8 @@
 
 #include "client/host_store/stored_pieces.h"
 
+#include <algorithm>
+
 #include "git/hasher.h"
 #include "platform/file_system.h"
 #include "util/codec.h"
@@ -10,6 +12,7 @@ namespace weir::client {
 namespace {
 
 constexpr std::string_view kPieceDirectoryName = "sync-pieces";
+constexpr std::string_view kMarkerName = "sync-pieces.lock";
 
 Path get_piece_name(ByteView key) {
   return fmt::format("{}/{}", kPieceDirectoryName,
@@ -20,6 +23,11 @@ Bytes encode_piece_checksum(ByteView key, ByteView content) {
   Bytes checksum;
   Encoder(checksum).write_fixed(compute_checksum(content, compute_checksum(key)));
   return checksum;
+}
+
+bool has_running_checkout(const StoreDirectory& directory) {
+  const auto marker = File::try_open(directory.get_path(kMarkerName), OpenMode::read);
+  return marker && !marker->try_lock();
 }
 
 }  // namespace
@@ -44,11 +52,27 @@ void StoredPieces::remove_piece(ByteView key) const {
   directory_.remove(get_piece_name(key));
 }
 
-void StoredPieces::remove_pieces_before(int64_t unix_time) const {
+std::optional<File> StoredPieces::open_checkout_marker() const {
+  std::optional<File> marker = directory_.try_create_lock_file(kMarkerName);
+  return marker && marker->try_lock(LockMode::shared) ? std::move(marker) : std::nullopt;
+}
+
+void StoredPieces::remove_unused_pieces(int64_t unix_time, uint64_t max_idle_bytes) const {
   try {
-    for (const Path& path : list_directory(directory_.get_path(kPieceDirectoryName))) {
-      const std::optional<FileStatus> status = try_get_entry_status(path);
-      if (status && status->modification_time.seconds < unix_time) {
+    std::vector<std::pair<Path, FileStatus>> pieces;
+    for (Path& path : list_directory(directory_.get_path(kPieceDirectoryName))) {
+      if (const std::optional<FileStatus> status = try_get_entry_status(path)) {
+        pieces.emplace_back(std::move(path), *status);
+      }
+    }
+    std::ranges::sort(pieces, std::greater(),
+                      [](const auto& piece) { return piece.second.modification_time; });
+    const bool is_idle = !has_running_checkout(directory_);
+    uint64_t newer_bytes = 0;
+    for (const auto& [path, status] : pieces) {
+      newer_bytes += status.size;
+      if (status.modification_time.seconds < unix_time ||
+          (is_idle && newer_bytes > max_idle_bytes)) {
         try_remove_file(path);
       }
     }

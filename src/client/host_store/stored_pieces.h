@@ -27,8 +27,13 @@ class StoredPieces {
   // Returns the stored copy, or nullopt if it cannot be written.
   std::optional<PieceView> add_piece(ByteView key, ByteView content);
   void remove_piece(ByteView key) const;
-  // Removes the pieces that were last used before `unix_time`. It ignores failures.
-  void remove_pieces_before(int64_t unix_time) const;
+
+  // Returns the mark of a running checkout, which the system removes if its process dies.
+  std::optional<File> open_checkout_marker() const;
+  // Removes the pieces that were last used before `unix_time`. Unless a checkout is running, it
+  // also removes the oldest of the others, until at most `max_idle_bytes` stay. It ignores
+  // failures.
+  void remove_unused_pieces(int64_t unix_time, uint64_t max_idle_bytes) const;
 
  private:
   std::optional<PieceView> map_piece(ByteView key) const;

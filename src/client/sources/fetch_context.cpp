@@ -5,9 +5,6 @@
 namespace weir::client {
 namespace {
 
-// The other workspaces of a machine have started the same sync by then.
-constexpr std::chrono::seconds kUnusedPieceLifetime = std::chrono::minutes(10);
-
 void download_through_host_store(Remote& remote, HostStore& host_store,
                                  const RemoteRequest& request, bool stores_piece, Bytes& buffer,
                                  absl::FunctionRef<void(const PieceView&)> accept) {
@@ -90,13 +87,6 @@ std::optional<uint64_t> FetchContext::find_tracker_affinity() const {
 
 bool FetchContext::keeps_copies() const {
   return host_store && host_store->get_directory().get_options().keeps_copies;
-}
-
-void FetchContext::remove_unused_pieces() const {
-  if (host_store && !keeps_copies()) {
-    StoredPieces(host_store->get_directory())
-        .remove_pieces_before(get_unix_time() - kUnusedPieceLifetime.count());
-  }
 }
 
 PieceSource* FetchContext::find_peers() const {

@@ -34,8 +34,6 @@ struct FetchContext {
 
   // Whether the host store keeps what costs a second write (StoreOptions::keeps_copies).
   bool keeps_copies() const;
-  // Unless it does, removes the pieces that no workspace has used for some minutes.
-  void remove_unused_pieces() const;
 
   // Returns null unless `peers` is enabled.
   PieceSource* find_peers() const;

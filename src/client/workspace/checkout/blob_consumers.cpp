@@ -158,6 +158,20 @@ std::optional<ByteView> WritingConsumer::read_base(size_t index, const git::Obje
   return content ? content : ChangeConsumer::read_base(index, base_id, buffer);
 }
 
+void WritingConsumer::open_bases(std::span<const size_t> indexes) {
+  std::vector<const FileChange*> rewritten_changes;
+  std::vector<size_t> other_indexes;
+  for (const size_t index : indexes) {
+    if (get_change(index).disk_state == DiskState::rewritable) {
+      rewritten_changes.push_back(&get_change(index));
+    } else {
+      other_indexes.push_back(index);
+    }
+  }
+  writer_->prefetch_old_files(rewritten_changes);
+  prefetch_bases(other_indexes);
+}
+
 void WritingConsumer::write_files(size_t index, ByteView content, bool resembles_old_file) {
   writer_->write_blob(get_change(index), content, resembles_old_file);
   while ((index = next_with_same_blob_[index]) != 0) {

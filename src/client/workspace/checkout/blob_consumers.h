@@ -68,6 +68,8 @@ class WritingConsumer final : public ChangeConsumer {
   void expect_blob(size_t index, uint64_t size) override;
   std::optional<ByteView> read_base(size_t index, const git::ObjectId& base_id,
                                     Bytes& buffer) override;
+  void open_bases(std::span<const size_t> indexes) override;
+  void close_bases() override { writer_->close_prefetched_files(); }
   void release_base() override { writer_->close_old_file(); }
   void consume(size_t index, ByteView content) override { write_files(index, content, false); }
   void consume_delta(size_t index, ByteView content, ByteView /*delta*/) override {

@@ -1,7 +1,6 @@
 #include "client/workspace/checkout/checkout.h"
 
 #include <algorithm>
-#include <future>
 
 #include "client/location/nested_mounts.h"
 #include "client/store/git_writes.h"
@@ -10,7 +9,7 @@
 #include "client/store/paths.h"
 #include "client/workspace/checkout/attribute_changes.h"
 #include "client/workspace/checkout/checkout_blobs.h"
-#include "client/workspace/checkout/dirty_records.h"
+#include "client/workspace/checkout/checkout_planner.h"
 #include "client/workspace/checkout/exact_stamp.h"
 #include "client/workspace/checkout/file_writer.h"
 #include "client/workspace/checkout/inspection.h"
@@ -26,16 +25,11 @@
 #include "platform/deferred_signals.h"
 #include "platform/file_status.h"
 #include "util/algorithm.h"
-#include "util/retry.h"
 #include "util/text.h"
 
 namespace weir::client {
 namespace {
 
-// Each attempt fetches at least one more level of trees with all that lies below it.
-constexpr int kMaxPlanAttempts = 64;
-// A larger index is hashed while the checkout goes on.
-constexpr size_t kMaxSerialChecksumBytes = 2 * kMebibyte;
 // A first checkout of more files writes them during the download.
 constexpr size_t kMaxUnstreamedChangeCount = 1000;
 
@@ -91,11 +85,9 @@ class Checkout {
            std::optional<uint64_t> initial_dirty_bytes = std::nullopt,
            std::optional<SubmoduleSettings> submodule = std::nullopt)
       : repository_(repository),
-        fetcher_(fetcher),
         progress_(fetcher.get_progress()),
         directory_(repository.get_directory()),
         intent_(std::move(intent)),
-        target_tree_(target_tree),
         flush_mode_(flush_mode),
         is_submodule_(submodule.has_value()),
         keeps_blobs_(submodule ||
@@ -105,7 +97,10 @@ class Checkout {
         tree_(repository, intent_.is_forced ? TreePurpose::forced_checkout : TreePurpose::general,
               submodule ? std::optional(submodule->lease_support) : std::nullopt),
         lockable_(submodule ? LockablePolicy() : LockablePolicy(repository)),
-        options_(get_plan_options()),
+        planner_(repository, fetcher, tree_, intent_,
+                 {.target_tree = target_tree,
+                  .is_submodule = is_submodule_,
+                  .trusts_stat_data = flush_mode != FlushMode::repair}),
         blobs_(repository, fetcher, tree_.root, options_, old_cone) {}
 
   CheckoutResult run(ByteView sparse_settings, const CheckoutOptions& options) {
@@ -148,8 +143,8 @@ class Checkout {
   }
 
   void run_in_submodule(SubmoduleBlobFetcher fetch_blobs) {
-    read_index().get();
-    create_plan();
+    planner_.read_index(is_recovery_).get();
+    planner_.create_plan();
     ObjectStore& objects = repository_.get_objects();
     std::vector<std::string> missing_paths;
     for (const FileChange& change : plan_.changes) {
@@ -191,13 +186,12 @@ class Checkout {
   void undo(Checkout& abandoned) {
     is_recovery_ = true;
     lock_index();
-    abandoned.is_recovery_ = true;
-    abandoned.read_index().get();
+    abandoned.planner_.read_index(/*is_recovery=*/true).get();
     abandoned.options_.lists_adopted_staged_paths = true;
-    abandoned.create_plan();
+    abandoned.planner_.create_plan();
     options_.kept_staged_paths = abandoned.plan_.adopted_staged_paths;
     old_index_ = abandoned.plan_.index;
-    options_.head_tree = abandoned.target_tree_;
+    options_.head_tree = abandoned.options_.target_tree;
     run_with_repair([this] { plan_and_fetch(); });
     const CheckoutContext context = create_context(LocalWorkPolicy::undo);
     inspect_after_interruption(context);
@@ -250,8 +244,7 @@ class Checkout {
   }
 
   void read_index_and_plan() {
-    plan_ = {};  // It points into the index.
-    std::future<void> checksum = read_index();
+    std::future<void> checksum = planner_.read_index(is_recovery_);
     plan_and_fetch();
     checksum.get();
     if (intent_.is_forced && mark_converted_files()) {
@@ -259,82 +252,13 @@ class Checkout {
     }
   }
 
-  // The result throws corruption if the index does not match its checksum.
-  std::future<void> read_index() {
-    if (intent_.is_forced) {
-      read_index_to_discard();
-      return std::async(std::launch::deferred, [] {});
-    }
-    old_index_ = EncodedIndex::read(repository_.get_index_path(), directory_.algorithm);
-    check_merged(old_index_);
-    const bool is_large = old_index_.file.size() > kMaxSerialChecksumBytes;
-    return std::async(is_large ? std::launch::async : std::launch::deferred,
-                      [this] { old_index_.verify_checksum(); });
-  }
-
-  void read_index_to_discard() {
-    try {
-      old_index_ = EncodedIndex::read(repository_.get_index_path(), directory_.algorithm);
-      old_index_.verify_checksum();
-    } catch (const Error& error) {
-      if (error.get_code() == ErrorCode::io_failure) {
-        throw;
-      }
-      progress_.warn(fmt::format("replacing the index, because {}", error.what()));
-      old_index_ = {.algorithm = directory_.algorithm};
-    }
-    unproven_files_ = mark_dirty_records(directory_, tree_,
-                                         {.assumes_unchanged = options_.assumes_unchanged,
-                                          .trusts_stat_data = flush_mode_ != FlushMode::repair,
-                                          .resets_permissions = !is_recovery_},
-                                         old_index_);
-  }
-
   // Marks the files that stay, but that the new attributes give other bytes, as dirty.
   bool mark_converted_files() {
     bool is_any_marked = false;
     for (const AttributeChange& change : attribute_changes_) {
-      const IndexRecord* record = old_index_.find(change.path);
-      if (change.changes_content && record != nullptr) {
-        old_index_.records[record - old_index_.records.data()].mark_dirty();
-        is_any_marked = true;
-      }
+      is_any_marked |= change.changes_content && planner_.mark_file_dirty(change.path);
     }
     return is_any_marked;
-  }
-
-  // A full index cannot list a directory past the limits for trees, or with an unsafe name. A
-  // sparse index has one entry for it, if it is outside the profile.
-  WorkingTreePlan plan_within_limits() {
-    try {
-      return plan_checkout(repository_.get_objects(), old_index_, options_);
-    } catch (const Error& error) {
-      const bool is_refused = error.get_code() == ErrorCode::limit_exceeded ||
-                              error.get_code() == ErrorCode::invalid_input;
-      if (!is_refused || is_submodule_ || options_.uses_sparse_index ||
-          intent_.sparse == SparseState() ||
-          !can_enable_sparse_index(repository_.get_config(), intent_.changes_sparse_state)) {
-        throw;
-      }
-      full_index_error_ = error.what();
-    }
-    options_.uses_sparse_index = true;
-    return plan_checkout(repository_.get_objects(), old_index_, options_);
-  }
-
-  void create_plan() {
-    RetrySchedule schedule({.max_attempt_count = kMaxPlanAttempts});
-    while (true) {
-      plan_ = plan_within_limits();
-      if (plan_.missing_trees.empty()) {
-        break;
-      }
-      if (!schedule.wait_for_next_attempt()) {
-        throw Error(ErrorCode::not_found, "cannot fetch tree {}", plan_.missing_trees.front());
-      }
-      fetcher_.fetch_trees(plan_.missing_trees);
-    }
-    progress_.finish_phase("plan");
   }
 
   BlobFlow choose_blob_flow() const {
@@ -349,7 +273,7 @@ class Checkout {
   }
 
   void plan_and_fetch() {
-    create_plan();
+    planner_.create_plan();
     blob_flow_ = choose_blob_flow();
     if (blob_flow_ != BlobFlow::stored) {
       blobs_.fetch_prerequisites(plan_.changes);
@@ -358,34 +282,6 @@ class Checkout {
     }
     progress_.finish_phase("blobs");
     attribute_changes_ = list_attribute_changes(tree_, lockable_, old_index_, plan_);
-  }
-
-  PlanOptions get_plan_options() {
-    const Config& config = repository_.get_config();
-    PlanOptions options{
-        .target_tree = target_tree_,
-        .profile = intent_.sparse.cone,
-        .reapplies_profile = intent_.changes_sparse_state || intent_.is_forced,
-        .uses_sparse_index = uses_sparse_index(repository_, intent_.changes_sparse_state),
-        .is_sparse = is_sparse_checkout_enabled(config),
-        .is_forced = intent_.is_forced,
-        .assumes_unchanged = config.get_bool("core.ignorestat").value_or(false),
-        .head_commit = intent_.old_head.commit,
-        .target_commit = intent_.new_head.commit};
-    if (!options.is_sparse || options.is_forced || !expects_files_outside_cone(config)) {
-      options.is_present = [this](std::string_view path) {
-        return tree_.root.get_status_below(path).has_value();
-      };
-      options.is_directory = [this](std::string_view path) {
-        const std::optional<FileStatus> status = tree_.root.get_status_below(path);
-        return status && status->is_directory();
-      };
-    }
-    // With no index, as after `git clone --no-checkout`, nothing is checked out or staged.
-    if (intent_.old_head.commit && std::filesystem::exists(repository_.get_index_path())) {
-      options.head_tree = read_commit_tree(repository_, fetcher_, *intent_.old_head.commit);
-    }
-    return options;
   }
 
   CheckoutContext create_context(LocalWorkPolicy policy) const {
@@ -476,7 +372,7 @@ class Checkout {
 
   bool has_effect() const {
     return intent_.old_head != intent_.new_head || intent_.changes_sparse_state ||
-           intent_.is_forced || full_index_error_ || !plan_.changes.empty() ||
+           intent_.is_forced || planner_.get_full_index_error() || !plan_.changes.empty() ||
            !std::ranges::equal(plan_.index.records, old_index_.records,
                                &IndexRecord::shares_bytes_with);
   }
@@ -490,6 +386,7 @@ class Checkout {
     }
     run_with_repair([&] { writer.finish(); });
     flush_unproven_files();
+    blobs_.release_pieces(plan_.index);
     for (const AttributeChange& change : attribute_changes_) {
       if (change.is_read_only &&
           !try_set_read_only(tree_.root, change.path, *change.is_read_only)) {
@@ -505,7 +402,7 @@ class Checkout {
   // A forced checkout keeps the correct files that other programs wrote, and Git syncs none.
   void flush_unproven_files() const {
     std::vector<FileChange> kept_files;
-    for (const IndexRecord& record : unproven_files_) {
+    for (const IndexRecord& record : planner_.get_unproven_files()) {
       if (!std::ranges::binary_search(plan_.changes, record.get_path(), {},
                                       &FileChange::get_path)) {
         kept_files.push_back({.new_record = record});
@@ -521,8 +418,8 @@ class Checkout {
     if (intent_.changes_sparse_state) {
       write_sparse_state(repository_, intent_.sparse);
     }
-    if (full_index_error_) {
-      enable_sparse_index(directory_, *full_index_error_, progress_);
+    if (const std::optional<std::string>& error = planner_.get_full_index_error()) {
+      enable_sparse_index(directory_, *error, progress_);
     }
     const auto keeps_path = [](const FileChange& change) {
       return change.old_record && change.new_record;
@@ -599,26 +496,23 @@ class Checkout {
   }
 
   LocalRepository& repository_;
-  ObjectFetcher& fetcher_;
   Progress& progress_;
   const GitDirectory& directory_;
   CheckoutIntent intent_;
-  const git::ObjectId target_tree_;
   const FlushMode flush_mode_;
   const bool is_submodule_;
   const bool keeps_blobs_;
   const uint64_t initial_dirty_bytes_;
   const WorkingDirectory tree_;
   const LockablePolicy lockable_;
-  PlanOptions options_;
+  CheckoutPlanner planner_;
+  PlanOptions& options_ = planner_.get_options();
+  EncodedIndex& old_index_ = planner_.get_old_index();
+  WorkingTreePlan& plan_ = planner_.get_plan();
   CheckoutBlobs blobs_;
   std::optional<DeferredSignals> deferred_signals_;  // Outlives the lock.
   std::optional<LockSet> index_lock_;
-  EncodedIndex old_index_;
-  std::vector<IndexRecord> unproven_files_;  // From mark_dirty_records().
-  WorkingTreePlan plan_;
   std::vector<AttributeChange> attribute_changes_;
-  std::optional<std::string> full_index_error_;  // Why the plan fell back to a sparse index.
   bool cleans_ = false;
   bool is_private_ = false;
   bool is_recovery_ = false;

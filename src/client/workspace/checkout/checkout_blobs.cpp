@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "client/host_store/host_store.h"
+#include "client/host_store/stored_pieces.h"
 #include "client/store/paths.h"
 #include "client/workspace/checkout/moved_files.h"
 #include "platform/threads.h"
@@ -13,6 +15,11 @@ namespace {
 
 constexpr uint64_t kArenaBytes = 256 * kMebibyte;
 constexpr size_t kLookupsPerTask = 8192;
+// The other workspaces of a machine have started the same sync by then.
+constexpr std::chrono::seconds kUnusedPieceLifetime = std::chrono::minutes(10);
+// While no checkout runs, the pieces take at most this part of the size of the last one's files.
+constexpr uint64_t kIdlePieceDivisor = 4;
+constexpr uint64_t kMinIdlePieceBytes = 32 * kMebibyte;
 
 bool has_old_blob(const FileChange& change) {
   return change.old_record && change.old_record->get_mode() != git::kModeGitlink;
@@ -138,6 +145,9 @@ void CheckoutBlobs::stream_files(std::span<FileChange> changes, FileWriter& writ
     add_checkout(request);
     WritingConsumer consumer(repository_.get_directory().work_tree, root_, absent, stores_blobs);
     consumer.set_writer(writer);
+    if (!stores_blobs) {
+      retain_pieces();
+    }
     const BlobFetchResult result = stores_blobs ? fetcher_.fetch_blobs(request, consumer)
                                                 : fetcher_.stream_objects(request, consumer);
     throw_if_changes_missing(result.missing, request, absent);
@@ -162,6 +172,7 @@ void CheckoutBlobs::stage_files(std::span<FileChange> changes) {
   const ObjectStore& objects = repository_.get_objects();
   BlobRequest request = create_request(objects, changes, absent);
   add_checkout(request);
+  retain_pieces();
   staging_ = std::make_unique<Staging>();
   staging_->changes = std::move(absent);
   staging_->consumer.emplace(repository_.get_directory().work_tree, root_, staging_->changes,
@@ -195,6 +206,29 @@ void CheckoutBlobs::write_staged_files(FileWriter& writer) {
   throw_if_changes_missing(result.missing, staging_->fetch->get_request(), staging_->changes);
   fetched_count_ += result.blob_count;
   staging_.reset();
+}
+
+void CheckoutBlobs::retain_pieces() {
+  const FetchContext& context = fetcher_.get_context();
+  if (context.host_store && !context.keeps_copies()) {
+    piece_marker_ = StoredPieces(context.host_store->get_directory()).open_checkout_marker();
+  }
+}
+
+void CheckoutBlobs::release_pieces(const EncodedIndex& index) {
+  HostStore* host_store = std::exchange(piece_marker_, std::nullopt)
+                              ? fetcher_.get_context().host_store.get()
+                              : nullptr;
+  if (host_store == nullptr) {
+    return;
+  }
+  uint64_t file_bytes = 0;
+  for (const IndexRecord& record : index.records) {
+    file_bytes += record.get_stat().size;
+  }
+  StoredPieces(host_store->get_directory())
+      .remove_unused_pieces(get_unix_time() - kUnusedPieceLifetime.count(),
+                            std::max(kMinIdlePieceBytes, file_bytes / kIdlePieceDivisor));
 }
 
 bool CheckoutBlobs::fetch_old_blobs(std::span<const FileChange> changes) {

@@ -34,6 +34,10 @@ class CheckoutBlobs {
   // Applies, hashes and writes each staged blob.
   void write_staged_files(FileWriter& writer);
 
+  // Ends the use of the pieces that the checkout has added to the host store, and bounds those
+  // that stay by the size of the files in `index`.
+  void release_pieces(const EncodedIndex& index);
+
   // Stores the old blobs of the foreign changes, as far as the cluster has them. Returns whether it
   // asked for any.
   bool fetch_old_blobs(std::span<const FileChange> changes);
@@ -49,6 +53,7 @@ class CheckoutBlobs {
     std::unique_ptr<StagedFetch> fetch;
   };
 
+  void retain_pieces();
   void add_checkout(BlobRequest& request) const;
   std::vector<FileChange*> list_absent(std::span<FileChange> changes,
                                        ChangeFilter is_selected) const;
@@ -63,6 +68,7 @@ class CheckoutBlobs {
   const std::optional<git::ObjectId> target_commit_;
   ContentArena arena_;
   std::unique_ptr<Staging> staging_;
+  std::optional<File> piece_marker_;
   uint64_t fetched_count_ = 0;
 };
 

@@ -13,23 +13,6 @@
 namespace weir::client {
 namespace {
 
-// The root keeps its mode, which may be what protects the workspace.
-void reset_directory_permissions(const Directory& root, EncodedIndex& index) {
-  const std::vector<std::string_view> prefixes =
-      list_ancestors(std::span(index.records), std::not_fn(&IndexRecord::skips_worktree));
-  std::optional<Directory> parent;
-  for (const std::string_view prefix : std::views::reverse(prefixes) | std::views::drop(1)) {
-    if (!parent || parent->get_prefix() != get_parent_prefix(prefix)) {
-      parent = root.open_below(get_parent_prefix(prefix));
-    }
-    const std::string name(get_base_name(prefix));
-    const auto status = parent ? parent->get_status(name.c_str()) : std::nullopt;
-    if (status && status->is_directory()) {
-      parent->reset_permissions(name.c_str(), *status, kExecutablePermissions);
-    }
-  }
-}
-
 // Another hard link may be outside the workspace, and locks define the mode of a lockable file.
 bool reset_file_permissions(const Directory& directory, const char* name, const FileStatus& status,
                             const IndexRecord& record, const Attributes& attributes) {
@@ -93,18 +76,29 @@ bool is_unfiltered(const WorkingDirectory& tree, const Attributes& attributes,
          has_stored_bytes(entry, record.get_id());
 }
 
+// Returns whether each record of `index` has a file that none of the sorted `changes` replaces.
+std::vector<bool> select_kept_files(const EncodedIndex& index,
+                                    std::span<const FileChange> changes) {
+  std::vector<bool> is_kept;
+  is_kept.reserve(index.records.size());
+  for (const IndexRecord& record : index.records) {
+    while (!changes.empty() && changes.front().get_path() < record.get_path()) {
+      changes = changes.subspan(1);
+    }
+    is_kept.push_back(!record.skips_worktree() &&
+                      (changes.empty() || changes.front().get_path() != record.get_path()));
+  }
+  return is_kept;
+}
+
 }  // namespace
 
-std::vector<IndexRecord> mark_dirty_records(const GitDirectory& git_directory,
-                                            const WorkingDirectory& tree,
-                                            const DirtyCheckOptions& options, EncodedIndex& index) {
+DirtyCheckResult mark_dirty_records(const GitDirectory& git_directory, const WorkingDirectory& tree,
+                                    const DirtyCheckOptions& options, EncodedIndex& index) {
   // An edited .gitattributes file could hide other edits, so those of the index count.
   const Attributes attributes = tree.get_checkout_attributes(index, index);
   const FileComparator comparator(tree, attributes, ContentMatch::exact);
   const bool resets_permissions = options.resets_permissions && tree.trusts_executable_bit;
-  if (resets_permissions) {
-    reset_directory_permissions(tree.root, index);
-  }
   std::mutex mutex;
   std::vector<IndexRecord*> dirty;
   std::vector<std::pair<IndexRecord*, StatData>> stale;
@@ -142,8 +136,11 @@ std::vector<IndexRecord> mark_dirty_records(const GitDirectory& git_directory,
       }
     }
   };
-  for_each_batch(std::span(index.records), std::not_fn(&IndexRecord::skips_worktree),
-                 compare_batch);
+  const std::vector<bool> is_kept = select_kept_files(index, options.skipped_changes);
+  const auto is_compared = [&](const IndexRecord& record) {
+    return is_kept[&record - index.records.data()];
+  };
+  for_each_batch(std::span(index.records), is_compared, compare_batch);
 
   std::ranges::for_each(dirty, &IndexRecord::mark_dirty);
   std::pmr::memory_resource& memory = index.add_memory();
@@ -155,12 +152,13 @@ std::vector<IndexRecord> mark_dirty_records(const GitDirectory& git_directory,
     record->mark_racy();
     is_stamped[record - index.records.data()] = false;
   }
-  std::vector<IndexRecord> unproven;
-  std::ranges::copy_if(index.records, std::back_inserter(unproven), [&](const IndexRecord& record) {
-    return !is_stamped[&record - index.records.data()] && !record.is_dirty() &&
-           !record.skips_worktree();
-  });
-  return unproven;
+  DirtyCheckResult result{.has_changed_record = !dirty.empty() || !stale.empty()};
+  std::ranges::copy_if(index.records, std::back_inserter(result.unproven_records),
+                       [&](const IndexRecord& record) {
+                         return is_compared(record) &&
+                                !is_stamped[&record - index.records.data()] && !record.is_dirty();
+                       });
+  return result;
 }
 
 std::optional<std::string> find_unfiltered_file(const WorkingDirectory& tree,
@@ -190,12 +188,31 @@ std::optional<std::string> find_unfiltered_file(const WorkingDirectory& tree,
   return std::nullopt;
 }
 
+void reset_directory_permissions(const WorkingDirectory& tree, EncodedIndex& index) {
+  if (!tree.trusts_executable_bit) {
+    return;
+  }
+  const std::vector<std::string_view> prefixes =
+      list_ancestors(std::span(index.records), std::not_fn(&IndexRecord::skips_worktree));
+  std::optional<Directory> parent;
+  for (const std::string_view prefix : std::views::reverse(prefixes) | std::views::drop(1)) {
+    if (!parent || parent->get_prefix() != get_parent_prefix(prefix)) {
+      parent = tree.root.open_below(get_parent_prefix(prefix));
+    }
+    const std::string name(get_base_name(prefix));
+    const auto status = parent ? parent->get_status(name.c_str()) : std::nullopt;
+    if (status && status->is_directory()) {
+      parent->reset_permissions(name.c_str(), *status, kExecutablePermissions);
+    }
+  }
+}
+
 void reset_tracked_permissions(const WorkingDirectory& tree, EncodedIndex& index) {
   if (!tree.trusts_executable_bit) {
     return;
   }
   const Attributes attributes = tree.get_checkout_attributes(index, index);
-  reset_directory_permissions(tree.root, index);
+  reset_directory_permissions(tree, index);
   const auto reset_batch = [&](const DirectoryBatch<IndexRecord>& batch) {
     const std::optional<Directory> directory = tree.root.open_below(batch.prefix);
     for (const IndexRecord* record : batch.items) {

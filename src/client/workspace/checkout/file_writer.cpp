@@ -12,12 +12,14 @@
 #include "git/delta.h"
 #include "git/object_walk.h"
 #include "platform/file_system.h"
+#include "platform/page_cache.h"
 #include "platform/permissions.h"
 #include "util/text.h"
 
 namespace weir::client {
 namespace {
 
+constexpr size_t kMinPrefetchedFileCount = 8;
 constexpr size_t kPageBytes = 4 * kKibibyte;
 // The object store may deliver a larger blob in pieces of any size.
 constexpr uint64_t kMaxSingleWriteBytes = kMebibyte;
@@ -84,9 +86,7 @@ FileWriter::FileWriter(const CheckoutContext& context, WorkingTreePlan& plan, Pr
 
 std::optional<ByteView> FileWriter::read_old_file(const FileChange& change, Bytes& buffer) {
   ThreadState& state = thread_states_.local();
-  const Directory* directory =
-      change.disk_state == DiskState::rewritable ? enter_directory(state, change) : nullptr;
-  state.old_file = directory != nullptr ? try_open_in_place(*directory, change) : std::nullopt;
+  state.old_file = open_old_file(state, change);
   if (!state.old_file) {
     return std::nullopt;
   }
@@ -101,6 +101,42 @@ void FileWriter::close_old_file() {
   state.old_file.reset();
 }
 
+// Reads that are in flight together take a third of the time, and half of the CPU time, of serial
+// ones (journal/single-pass.md). Two files stand for the others.
+void FileWriter::prefetch_old_files(std::span<const FileChange* const> changes) {
+  ThreadState& state = thread_states_.local();
+  const auto open_file = [&](const FileChange* change) -> const File* {
+    std::optional<File> file = open_old_file(state, *change);
+    return file ? &state.prefetched_files.emplace(change, std::move(*file)).first->second : nullptr;
+  };
+  const auto is_uncached = [&](const FileChange* change) {
+    const File* file = open_file(change);
+    return file != nullptr && is_file_uncached(*file);
+  };
+  if (changes.size() < kMinPrefetchedFileCount ||
+      !(is_uncached(changes.back()) || is_uncached(changes.front()))) {
+    return;
+  }
+  for (const FileChange* change : changes) {
+    if (const File* file = open_file(change)) {
+      start_reading_file(*file);
+    }
+  }
+}
+
+void FileWriter::close_prefetched_files() {
+  thread_states_.local().prefetched_files.clear();
+}
+
+std::optional<File> FileWriter::open_old_file(ThreadState& state, const FileChange& change) {
+  if (auto prefetched = state.prefetched_files.extract(&change)) {
+    return std::move(prefetched.mapped());
+  }
+  const Directory* directory =
+      change.disk_state == DiskState::rewritable ? enter_directory(state, change) : nullptr;
+  return directory != nullptr ? try_open_in_place(*directory, change) : std::nullopt;
+}
+
 void FileWriter::write_blob(FileChange& change, ByteView blob, bool resembles_old_file) {
   if (change.is_filtered) {
     return;
@@ -113,6 +149,7 @@ void FileWriter::write_blob(FileChange& change, ByteView blob, bool resembles_ol
     progress_.add_finished_files(1, blob.size());
     rewrite_file(*state.old_file, change, state.old_content, blob);
   } else if (const Directory* directory = enter_directory(state, change)) {
+    state.prefetched_files.erase(&change);  // Its lease would make the file look in use.
     write_change(*directory, change, resembles_old_file);
   }
   change.kept_bytes.reset();

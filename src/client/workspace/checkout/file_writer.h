@@ -8,6 +8,7 @@
 
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <tbb/enumerable_thread_specific.h>
 
 #include "client/transport/progress.h"
@@ -33,6 +34,12 @@ class FileWriter {
   std::optional<ByteView> read_old_file(const FileChange& change, Bytes& buffer);
   void close_old_file();
 
+  // Announces that this thread is about to write `changes`, and starts to read their old files if
+  // those are not cached. It then has these files to itself, so that each is opened once, until it
+  // has written them or calls close_prefetched_files(). Thread-safe.
+  void prefetch_old_files(std::span<const FileChange* const> changes);
+  void close_prefetched_files();
+
   // Writes the file of `change` now, from the verified `blob`, unless Git has to write it.
   // `resembles_old_file` makes it look for pages that need no write. Thread-safe.
   void write_blob(FileChange& change, ByteView blob, bool resembles_old_file);
@@ -48,10 +55,13 @@ class FileWriter {
     const FileChange* open_change = nullptr;  // Set with the next two, by read_old_file().
     std::optional<File> old_file;
     ByteView old_content;
+    absl::flat_hash_map<const FileChange*, File> prefetched_files;
   };
 
   // Returns null if a file is in the way of the directory of `change`.
   const Directory* enter_directory(ThreadState& state, const FileChange& change);
+  // Returns the old file of `change` under its lease, if it can be overwritten in place.
+  std::optional<File> open_old_file(ThreadState& state, const FileChange& change);
   std::optional<Directory> create_directory(std::string_view prefix);
   void write_change(const Directory& directory, FileChange& change, bool resembles_old_file);
   void rewrite_file(const File& file, FileChange& change, ByteView old_content, ByteView blob);

@@ -67,6 +67,26 @@ std::optional<uint64_t> find_rewritable_device(const WorkingDirectory& tree) {
                                                             : std::nullopt;
 }
 
+// Whether a forced checkout can apply a delta to the file of the old record of `change`. Its stat
+// data differs from the index if a job has only touched it, or if the workspace was copied.
+bool is_usable_base(const FileChange& change, const DiskEntry& entry) {
+  const IndexRecord& record = *change.old_record;
+  if (record.is_dirty() || record.matches(entry.status)) {
+    return !record.is_dirty();
+  }
+  // The size is zero if the index has no stat data.
+  const uint64_t recorded_size = record.get_stat().size;
+  const bool may_have_blob = change.writes_blob() && record.is_regular_file() &&
+                             entry.status.is_regular_file() &&
+                             entry.status.size <= kMaxRewrittenBytes &&
+                             (recorded_size == entry.status.size || recorded_size == 0);
+  try {
+    return may_have_blob && has_stored_bytes(entry, record.get_id());
+  } catch (const Error&) {
+    return false;  // A job has made it unreadable.
+  }
+}
+
 class Inspector {
  public:
   Inspector(const CheckoutContext& context, std::span<const FileChange> changes)
@@ -114,9 +134,8 @@ class Inspector {
 
   DiskState inspect_content(FileChange& change, const DiskEntry& entry) {
     const std::optional<IndexRecord>& old = change.old_record;
-    // A forced checkout has compared every file already.
-    if (old && (is_forced() ? !old->is_dirty() && old->matches(entry.status)
-                            : old_files_.is_unmodified(entry, *old))) {
+    if (old &&
+        (is_forced() ? is_usable_base(change, entry) : old_files_.is_unmodified(entry, *old))) {
       return is_rewritable(change, entry.status) ? DiskState::rewritable : DiskState::replaceable;
     }
     if (is_forced()) {
