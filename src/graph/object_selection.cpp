@@ -238,6 +238,11 @@ class Selector {
 
 }  // namespace
 
+CommitList peel_to_commits(const storage::ObjectReader& reader, HistoryIndex& index,
+                           std::span<const Ordinal> objects) {
+  return peel_objects(reader, index, objects).commits;
+}
+
 ObjectSet select_objects(const storage::ObjectReader& reader, HistoryIndex& index,
                          const SelectionRequest& request) {
   if (request.sparse_blobs.size() != request.filter.sparse_expressions.size()) {

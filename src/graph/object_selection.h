@@ -22,6 +22,10 @@ struct SelectionRequest {
   std::vector<Ordinal> sparse_blobs;
 };
 
+// Returns the positions of the commits among `objects` and behind its tags.
+CommitList peel_to_commits(const storage::ObjectReader& reader, HistoryIndex& index,
+                           std::span<const Ordinal> objects);
+
 // Returns the objects that `wants` reach and `filter` keeps, with stock Git's meaning of each
 // filter.
 //

@@ -27,6 +27,7 @@ Bytes BundleRequest::encode() const {
   message.set_max_blob_count(max_blob_count);
   message.set_min_digest_count(min_digest_count);
   message.set_max_inlined_bytes(max_inlined_bytes);
+  message.set_selects_trees(selects_trees);
   return message.SerializeAsString();
 }
 
@@ -39,13 +40,22 @@ BundleRequest BundleRequest::decode(ByteView message) {
           .target_commit = parse_optional_id(fields.target_commit(), algorithm),
           .max_blob_count = fields.max_blob_count(),
           .min_digest_count = fields.min_digest_count(),
-          .max_inlined_bytes = fields.max_inlined_bytes()};
+          .max_inlined_bytes = fields.max_inlined_bytes(),
+          .selects_trees = fields.selects_trees()};
 }
 
 uint64_t BundlePlan::count_blobs() const {
   uint64_t count = 0;
   for (const BundlePiece& piece : pieces) {
     count += piece.blob_count;
+  }
+  return count;
+}
+
+uint64_t BundlePlan::count_trees() const {
+  uint64_t count = 0;
+  for (const BundlePiece& piece : pieces) {
+    count += piece.tree_count;
   }
   return count;
 }
@@ -59,12 +69,16 @@ Bytes BundlePlan::encode() const {
     fields.set_content_bytes(piece.content_bytes);
     fields.set_digest(piece.digest);
     fields.set_inlined(piece.inlined);
+    fields.set_tree_count(piece.tree_count);
+    fields.set_edit_bytes(piece.edit_bytes);
+    fields.set_bundle_index(piece.bundle_index);
   }
   for (const LargeBlob& blob : excluded_blobs) {
     proto::BundlePlan::ExcludedBlob& fields = *message.add_excluded_blobs();
     fields.set_id(Bytes(blob.id.get_bytes()));
     fields.set_size(blob.size);
   }
+  message.set_root_tree(Bytes(get_optional_bytes(root_tree)));
   return encode_checked_message(message);
 }
 
@@ -77,10 +91,16 @@ BundlePlan BundlePlan::decode(ByteView message) {
                              .blob_count = piece.blob_count(),
                              .content_bytes = piece.content_bytes(),
                              .digest = piece.digest(),
-                             .inlined = piece.inlined()});
+                             .inlined = piece.inlined(),
+                             .tree_count = piece.tree_count(),
+                             .edit_bytes = piece.edit_bytes(),
+                             .bundle_index = piece.bundle_index()});
     }
     for (const proto::BundlePlan::ExcludedBlob& blob : fields.excluded_blobs()) {
       plan.excluded_blobs.push_back({git::ObjectId::from_bytes(blob.id()), blob.size()});
+    }
+    if (!fields.root_tree().empty()) {
+      plan.root_tree = git::ObjectId::from_bytes(fields.root_tree());
     }
     return plan;
   } catch (const Error& error) {

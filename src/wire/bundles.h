@@ -11,7 +11,8 @@
 namespace weir::wire {
 
 inline constexpr std::string_view kBundlePlanEndpoint = "bundle-plan";
-// Followed by '/' and a key in hex. The response is a message of records (records.h).
+// Followed by '/' and a key in hex. The response is a message of records (records.h), or a piece of
+// trees (tree_edits.h).
 inline constexpr std::string_view kBundlePieceEndpoint = "bundle-piece";
 // A larger blob is in no bundle, so no client downloads an intermediate version of it.
 inline constexpr uint64_t kMaxBundledBlobBytes = 256 * kKibibyte;
@@ -29,6 +30,8 @@ struct BundleRequest {
   uint64_t min_digest_count = 0;
   // The plan may hold its smallest pieces, up to this size in all, which saves their requests.
   uint64_t max_inlined_bytes = 0;
+  // The plan has the trees that a sparse index of the cone reads or names, in place of blobs.
+  bool selects_trees = false;
 
   Bytes encode() const;
   static BundleRequest decode(ByteView message);
@@ -38,11 +41,15 @@ struct BundleRequest {
 struct BundlePiece {
   Bytes key;  // Opaque to clients. Any node rebuilds the piece from it.
   uint64_t blob_count = 0;
-  uint64_t content_bytes = 0;  // The sum of the sizes of the blobs.
+  uint64_t content_bytes = 0;  // The sum of the sizes of the blobs or trees.
   // The SHA-256 of the piece, which authenticates a copy from any source. It is empty if the node
   // does not have the piece yet.
   Bytes digest;
-  Bytes inlined;  // The piece itself, or empty.
+  Bytes inlined;            // The piece itself, or empty.
+  uint64_t tree_count = 0;  // A piece has either blobs or trees.
+  uint64_t edit_bytes = 0;  // The size of the trees' edits before compression.
+  // Of its bundle in the plan. The bases of a piece are never in the same bundle.
+  uint64_t bundle_index = 0;
 
   bool operator==(const BundlePiece&) const = default;
 };
@@ -54,9 +61,11 @@ struct BundlePlan {
   // The blobs above kMaxBundledBlobBytes that the bundles would hold. Below kLargeBlobBytes, a
   // client gets one that it needs with encode_single_blob_key().
   std::vector<LargeBlob> excluded_blobs;
+  std::optional<git::ObjectId> root_tree;  // The target, in a plan of trees.
 
   // Of the pieces.
   uint64_t count_blobs() const;
+  uint64_t count_trees() const;
 
   Bytes encode() const;
   static BundlePlan decode(ByteView message);
@@ -67,6 +76,7 @@ struct BundlePlan {
 enum class BundlePieceKind : uint8_t {
   directory_ranges = 1,
   single_blob = 2,
+  tree_edits = 3,
 };
 
 // The key of the piece that holds only `blob`, as a delta on its base if that is smaller.

@@ -50,7 +50,7 @@ BoundaryChange decode_boundary_change(ByteView bytes, git::HashAlgorithm algorit
 
 static void read_field(MessageDecoder& decoder, SliceKind& kind) {
   kind = static_cast<SliceKind>(decoder.read_fixed<uint8_t>());
-  if (kind > SliceKind::tree_edits) {
+  if (kind > SliceKind::blobs) {
     decoder.fail(fmt::format("slice kind {} is unknown", static_cast<int>(kind)));
   }
 }
@@ -70,6 +70,10 @@ HistoryRequest HistoryRequest::decode(ByteView message) {
 }
 
 Bytes HistoryPlan::encode() const {
+  if (!tree_bundles.empty()) {
+    return encode_checked_message(
+        *this, encode_boundary_change(boundary_change.value_or(BoundaryChange())), tree_bundles);
+  }
   return boundary_change ? encode_checked_message(*this, encode_boundary_change(*boundary_change))
                          : encode_checked_message(*this);
 }
@@ -79,6 +83,9 @@ HistoryPlan HistoryPlan::decode(ByteView message) {
   auto plan = decoder.read<HistoryPlan>();
   if (decoder.get_remaining().size() > sizeof(uint64_t)) {
     plan.boundary_change = decode_boundary_change(decoder.read_string(), plan.algorithm);
+  }
+  if (decoder.get_remaining().size() > sizeof(uint64_t)) {
+    plan.tree_bundles = decoder.read_string();
   }
   decoder.expect_checksum();
   return plan;

@@ -34,13 +34,12 @@ struct HistoryRequest {
   std::vector<git::ObjectId> wants;
   // Objects whose history the client holds. The server ignores those that it does not know.
   std::vector<git::ObjectId> haves;
-  std::string filter = "blob:none";  // A Git filter spec. Empty selects every object.
-  // Whether the client has every tree of its haves, and so can use SliceKind::tree_deltas.
-  bool allows_tree_deltas = false;
+  std::string filter = "blob:none";       // A Git filter spec. Empty selects every object.
+  bool reserved_flag = false;             // Ignored. A node of release 0.5.0 needs it to be false.
   std::optional<ShallowRequest> shallow;  // Follows the positional fields.
 
   static auto get_fields(auto& self) {
-    return std::tie(self.algorithm, self.wants, self.haves, self.filter, self.allows_tree_deltas);
+    return std::tie(self.algorithm, self.wants, self.haves, self.filter, self.reserved_flag);
   }
   Bytes encode() const;
   static HistoryRequest decode(ByteView message);
@@ -52,23 +51,14 @@ enum class SliceKind : uint8_t {
   history = 0,  // Commits, trees and tags.
   commits = 1,  // In a plan that has such slices, no other slice has a commit.
   blobs = 2,
-  // Trees, from kTreeDeltasEndpoint. A delta is a REF_DELTA on a tree that the client holds or that
-  // is in a slice of another kind. These slices come last.
-  tree_deltas = 3,
-  // The same as edits (tree_edits.h). A plan has them only if its request had kTreeEditsHeader.
-  tree_edits = 4,
 };
 
-// Unless it is thin, it is a run of Git pack entries, and a delta is an OFS_DELTA on an earlier
-// one.
+// A run of Git pack entries, in which a delta is an OFS_DELTA on an earlier one.
 struct HistorySlice {
   Bytes key;  // Opaque to clients. Any node rebuilds the slice from it.
   uint64_t object_count = 0;
   uint64_t estimated_bytes = 0;
   SliceKind kind = SliceKind::history;
-
-  // Whether it has trees whose bases are outside of it.
-  bool is_thin() const { return kind == SliceKind::tree_deltas || kind == SliceKind::tree_edits; }
 
   static auto get_fields(auto& self) {
     return std::tie(self.key, self.object_count, self.estimated_bytes, self.kind);
@@ -84,12 +74,15 @@ struct LargeBlob {
   bool operator==(const LargeBlob&) const = default;
 };
 
-// Each selected object is in exactly one slice, or in `large_blobs`. Only thin slices add others.
+// Each selected object is in exactly one slice, in `large_blobs`, or built by `tree_bundles`.
 struct HistoryPlan {
   git::HashAlgorithm algorithm = git::HashAlgorithm::sha1;
   std::vector<HistorySlice> slices;
   std::vector<LargeBlob> large_blobs;
   std::optional<BoundaryChange> boundary_change;  // Appended if the request is shallow.
+  // An encoded BundlePlan of trees, or empty. Its bases are trees of the haves or of the slices.
+  // It is appended if it is not empty, after a boundary change, which may then be empty.
+  Bytes tree_bundles;
 
   static auto get_fields(auto& self) {
     return std::tie(self.algorithm, self.slices, self.large_blobs);

@@ -19,7 +19,6 @@ inline constexpr std::string_view kNodesEndpoint = "nodes";
 inline constexpr std::string_view kHistoryPlanEndpoint = "history-plan";
 inline constexpr std::string_view kHistorySliceEndpoint = "history-slice";
 inline constexpr std::string_view kTreePlanEndpoint = "tree-plan";
-inline constexpr std::string_view kTreeDeltasEndpoint = "tree-deltas";
 inline constexpr std::string_view kObjectsEndpoint = "objects";
 
 inline constexpr uint64_t kMaxRequestBytes = 64 * kMebibyte;
@@ -46,8 +45,9 @@ inline constexpr std::string_view kRefsVersionHeader = "Weir-Refs-Version";
 // Present in each copy of a request after the first.
 inline constexpr std::string_view kRepeatedHeader = "Weir-Repeated";
 
-// In a request for a history plan that allows tree deltas: the client reads SliceKind::tree_edits.
-inline constexpr std::string_view kTreeEditsHeader = "Weir-Accept-Tree-Edits";
+// In a request for a history plan: the client has every tree of its haves, and reads
+// HistoryPlan::tree_bundles. The value is their BundleRequest::max_inlined_bytes.
+inline constexpr std::string_view kTreeBundlesHeader = "Weir-Accept-Tree-Bundles";
 
 // A request that was routed by an affinity states it, so that an edge which does not own the data
 // knows which one does.

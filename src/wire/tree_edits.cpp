@@ -3,6 +3,7 @@
 #include <optional>
 #include <utility>
 
+#include "git/compression.h"
 #include "git/hasher.h"
 #include "git/tree.h"
 #include "wire/fields.h"
@@ -222,6 +223,26 @@ void apply_tree_edits(ByteView message, git::HashAlgorithm algorithm, TreeConten
     if (reader.apply_edits(base_id, 0) != id) {
       decoder.fail(fmt::format("the edits of tree {} do not give tree {}", base_id, id));
     }
+  }
+}
+
+Bytes compress_tree_edits(ByteView message) {
+  Bytes piece;
+  Encoder(piece).write_varint(message.size());
+  git::append_deflated(piece, message, git::kFastCompression);
+  return piece;
+}
+
+Bytes decompress_tree_edits(ByteView piece, uint64_t max_bytes) {
+  Decoder decoder(piece, "piece of trees", ErrorCode::corruption);
+  const uint64_t size = decoder.read_varint();
+  if (size > max_bytes) {
+    decoder.fail(fmt::format("it has {} bytes of edits, and {} are expected", size, max_bytes));
+  }
+  try {
+    return git::inflate_bytes(decoder.get_remaining(), size);
+  } catch (const Error& error) {
+    decoder.fail(error.what());
   }
 }
 

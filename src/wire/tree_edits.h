@@ -1,4 +1,4 @@
-// The body of a slice of SliceKind::tree_edits: trees as edits of their bases' entries.
+// The pieces of bundles that hold trees, as edits of their bases' entries.
 //
 // The edits of a changed subtree are nested in those of its parent. The receiver finds its base in
 // the parent's base and computes its id, so neither id is sent. A changed file costs its id and one
@@ -57,5 +57,10 @@ void append_nested_edits(Bytes& message, const TreeEdits& edits,
 // limit_exceeded past git::kMaxTreeDepth.
 void apply_tree_edits(ByteView message, git::HashAlgorithm algorithm, TreeContentReader read_base,
                       absl::FunctionRef<void(const EditedTree&)> visit);
+
+// A piece is the size of a message and its zlib stream.
+Bytes compress_tree_edits(ByteView message);
+// Returns the message. Throws corruption, also if it would be larger than `max_bytes`.
+Bytes decompress_tree_edits(ByteView piece, uint64_t max_bytes);
 
 }  // namespace weir::wire

@@ -22,6 +22,7 @@ FAULT_GROUPS = {
     "store": ["store-down", "store-wrong-reads", "store-wrong-writes", "store-off-and-on"],
     "store-stalls": ["store-hung", "store-cuts"],
     "interruptions": ["handover-pause", "stopped-edge"],
+    "bundles": ["builder-death", "damaged-pieces", "compacted-bundles", "expired-bundles"],
 }
 OPERATIONS = ["light push", "light read", "light fetch", "light lock", "weir read", "git fetch"]
 OPERATIONS += ["light submit", "weir submit", "git history", "weir watch"]

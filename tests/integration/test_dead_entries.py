@@ -137,7 +137,7 @@ def test_a_loss_on_another_branch_stops_no_work_on_main(git, start_cluster, tmp_
 
 
 def push_wide_version(url, version, parent_id, commit_count):
-    """Pushes enough directories for tree slices. Returns the new tip and one directory."""
+    """Pushes enough directories for bundles of trees. Returns the new tip and one directory."""
     blobs = [GitObject("blob", f"{version} {index}".encode()) for index in range(300)]
     trees = [make_tree({"file": blob}) for blob in blobs]
     root = make_tree({f"{index:03}": tree for index, tree in enumerate(trees)})

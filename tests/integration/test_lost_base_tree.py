@@ -27,7 +27,8 @@ def push_version(url, version, parent_id=None):
     "endpoint, options",
     [
         ("bundle", []),
-        ("tree", ["--filter", "tree:0"]),
+        ("history", ["--filter", "tree:0"]),
+        ("bundle", ["--filter", "tree:0"]),
     ],
 )
 def test_base_tree_is_lost_after_the_plan(start_cluster, tmp_path, endpoint, options):

@@ -173,8 +173,8 @@ def test_the_trees_of_a_large_commit_travel_as_deltas(git, cluster, tmp_path, ob
     workspace.run("fsck")
 
 
-def test_tree_edits_cost_one_id_for_each_file_and_older_clients_get_deltas(git, cluster, tmp_path):
-    file_count, id_size, tree_deltas_kind = 9000, 20, 3
+def test_tree_edits_cost_one_id_for_each_file_and_older_clients_get_slices(git, cluster, tmp_path):
+    file_count, id_size, history_kind = 9000, 20, 0
     source = git.init(tmp_path / "source")
     name = cluster.create_repository()
     commits = []
@@ -198,7 +198,7 @@ def test_tree_edits_cost_one_id_for_each_file_and_older_clients_get_deltas(git, 
     body = b"\1\1\1" + commits[1] + b"\1" + commits[0] + b"\x09blob:none\1"
     plan = cluster.nodes[0].send_request("POST", f"/{name}.git/weir/v1/history-plan", body=body)
     # An empty list of large blobs and the checksum follow the kind of the last slice.
-    assert plan.body[-10] == tree_deltas_kind
+    assert plan.body[-10] == history_kind
 
 
 def test_a_cache_smaller_than_a_checkout_gives_the_same_files(git, start_cluster, source, tmp_path):

@@ -27,7 +27,7 @@ def secure(tmp_path_factory):
 REPOSITORY_ROUTES = {
     "read": """
         GET:info/refs?git-upload-pack POST:git-upload-pack GET:info/lfs/locks
-        POST:refs GET:nodes POST:history-plan GET:history-slice/{key} GET:tree-deltas/{key}
+        POST:refs GET:nodes POST:history-plan GET:history-slice/{key}
         POST:objects POST:prefetch-plan
         POST:survey POST:pins GET:manifest/{id} POST:chunks
         POST:landing POST:watch POST:info/lfs/objects/batch
@@ -35,7 +35,7 @@ REPOSITORY_ROUTES = {
         GET:browse/v1/tree/{location...} GET:browse/v1/commits/{location...}
         GET:browse/v1/changes/{location...} GET:browse/v1/diff/{location...}
         POST:tree-plan POST:query-locks POST:sizes POST:reachability
-        POST:claim GET:piece/history-slice/{key} GET:piece/tree-deltas/{key}
+        POST:claim GET:piece/history-slice/{key}
         POST:piece/objects POST:piece/chunks
         POST:bundle-plan GET:bundle-piece/{key} GET:piece/bundle-piece/{key}
     """,
@@ -205,13 +205,12 @@ def test_ids_of_another_repository_are_answered_like_unknown_ids(secure, git, tm
     def send_requests(repository, object_id):
         header, raw_id, node = b"\1\1", bytes.fromhex(object_id), secure.cluster.nodes[0]
         slice_key = b"\0\1" + bytes(20) + raw_id + b"\0\1"
-        tree_key_prefix = b"\xff" * 26 + b"\1"
         id_list = append_checksum(header + b"\1" + raw_id)
         requests = [
             ("GET", f"manifest/{object_id}", None),
             ("GET", f"bundle-piece/01{slice_key.hex()}", None),
             ("GET", f"bundle-piece/02{object_id}00", None),
-            ("GET", f"tree-deltas/{tree_key_prefix.hex()}{slice_key.hex()}", None),
+            ("GET", f"bundle-piece/03{slice_key[1:].hex()}", None),
             ("POST", "tree-plan", header + raw_id + b"\0\0\1"),
             ("POST", "chunks", id_list),
             ("POST", "missing", id_list),

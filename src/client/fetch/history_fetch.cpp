@@ -18,19 +18,23 @@ size_t get_thread_count() {
 }  // namespace
 
 HistoryFetchResult download_reachable_objects(FetchContext& context, ObjectStore& store,
-                                              wire::HistoryRequest request,
+                                              const wire::HistoryRequest& request,
                                               TransferProgress& progress,
                                               const HistoryFetchHooks& hooks) {
   if (request.wants.empty()) {
     return {};
   }
-  request.allows_tree_deltas = RequiredTypes::for_request(request).trees;
+  HistoryPlanOptions options;
+  if (RequiredTypes::for_request(request).trees) {
+    options.max_inlined_tree_bytes = choose_inlined_tree_bytes(context);
+  }
   const IncomingPacks incoming(store);
   HistoryFetchResult result;
   bool has_plan = false;
   const auto transfer = [&](bool is_repeated) {
     has_plan = false;
-    const wire::HistoryPlan plan = request_history_plan(context.remote, request, is_repeated);
+    options.is_repeated = is_repeated;
+    const wire::HistoryPlan plan = request_history_plan(context.remote, request, options);
     if (hooks.accept_plan) {
       hooks.accept_plan(plan);
     }
@@ -42,7 +46,7 @@ HistoryFetchResult download_reachable_objects(FetchContext& context, ObjectStore
     const ErrorCode code = error.get_code();
     if (has_plan && (code == ErrorCode::corruption || code == ErrorCode::invalid_input)) {
       incoming.keep_only({});
-      request.allows_tree_deltas = false;  // The fault may be a local base.
+      options.max_inlined_tree_bytes.reset();  // The fault may be a local base.
       return RetryAction::other_node;
     }
     return has_plan && code == ErrorCode::not_found ? RetryAction::new_plan : RetryAction::none;

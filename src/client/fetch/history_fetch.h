@@ -33,10 +33,9 @@ struct HistoryFetchHooks {
 // and passes `request.filter`. The haves must be complete in `store`: pass the remote-tracking
 // refs. Nothing becomes visible in `store` until every object is verified and every commit and tree
 // that the new objects refer to, and that the filter keeps, is present. It changes no ref.
-// It sets `request.allows_tree_deltas` itself. Throws
-// expired or not_found if the cluster lacks a want.
+// Throws expired or not_found if the cluster lacks a want.
 HistoryFetchResult download_reachable_objects(FetchContext& context, ObjectStore& store,
-                                              wire::HistoryRequest request,
+                                              const wire::HistoryRequest& request,
                                               TransferProgress& progress,
                                               const HistoryFetchHooks& hooks = {});
 

@@ -9,7 +9,6 @@
 #include "util/codec.h"
 #include "util/text.h"
 #include "wire/protocol.h"
-#include "wire/tree_edits.h"
 
 namespace weir::client {
 namespace {
@@ -20,58 +19,32 @@ constexpr uint64_t kMaxGroupBytes = 256 * kMebibyte;
 constexpr uint64_t kTargetGroupCount = 16;
 
 RemoteRequest make_slice_request(const wire::HistorySlice& slice, bool is_one_of_many) {
-  const std::string_view endpoint =
-      slice.is_thin() ? wire::kTreeDeltasEndpoint : wire::kHistorySliceEndpoint;
-  RemoteRequest request{fmt::format("{}/{}", endpoint, encode_hex(slice.key))};
+  RemoteRequest request{fmt::format("{}/{}", wire::kHistorySliceEndpoint, encode_hex(slice.key))};
   // Every node holds the history, and a whole fleet wants the same slices: equal affinities would
   // overload a few nodes and save nothing.
-  if (is_one_of_many || slice.is_thin()) {
+  if (is_one_of_many) {
     request.affinity = std::random_device()();
   }
-  request.prefers_current_node = slice.is_thin();
   return request;
 }
 
 bool is_shared(const wire::HistorySlice& slice) {
-  return slice.is_thin() || slice.estimated_bytes >= kMinSharedBytes;
-}
-
-// Returns the count of trees.
-uint64_t resolve_tree_edits(git::HashAlgorithm algorithm, const wire::HistorySlice& slice,
-                            ByteView data, const TreeReader& read_tree,
-                            git::ResolvedObjectVisitor visit) {
-  const auto read_base = [&](const git::ObjectId& id) {
-    std::optional<git::Object> base = read_tree(id);
-    if (!base || base->type != git::ObjectType::tree) {
-      throw Error(ErrorCode::invalid_input, "the base {} of a tree is missing", id);
-    }
-    return std::make_shared<const Bytes>(std::move(base->data));
-  };
-  uint64_t count = 0;
-  wire::apply_tree_edits(data, algorithm, read_base, [&](const wire::EditedTree& tree) {
-    if (++count > slice.object_count) {
-      throw Error(ErrorCode::invalid_input, "a slice has more than its {} trees",
-                  slice.object_count);
-    }
-    visit({.header = {.type = git::EntryType::ref_delta},
-           .id = tree.id,
-           .type = git::ObjectType::tree,
-           .content = tree.content,
-           .base_content = tree.base_content});
-  });
-  return count;
+  return slice.estimated_bytes >= kMinSharedBytes;
 }
 
 }  // namespace
 
 wire::HistoryPlan request_history_plan(Remote& remote, const wire::HistoryRequest& request,
-                                       bool is_repeated) {
+                                       const HistoryPlanOptions& options) {
   const Bytes body = request.encode();
   RemoteRequest plan_request{.endpoint = std::string(wire::kHistoryPlanEndpoint),
                              .body = body,
                              .prefers_current_node = true};
-  plan_request.headers.set(wire::kTreeEditsHeader, "1");
-  if (is_repeated) {
+  if (options.max_inlined_tree_bytes) {
+    plan_request.headers.set(wire::kTreeBundlesHeader,
+                             std::to_string(*options.max_inlined_tree_bytes));
+  }
+  if (options.is_repeated) {
     plan_request.headers.set(wire::kRepeatedHeader, "1");
   }
   remote.discover_nodes();
@@ -114,16 +87,9 @@ void download_history_slice(FetchContext& context, const wire::HistorySlice& sli
 }
 
 void resolve_history_slice(git::HashAlgorithm algorithm, const wire::HistorySlice& slice,
-                           ByteView data, const TreeReader& read_tree,
-                           git::ResolvedObjectVisitor visit) {
+                           ByteView data, git::ResolvedObjectVisitor visit) {
   const uint64_t count = parse_received([&]() -> uint64_t {
-    if (slice.kind == wire::SliceKind::tree_edits) {
-      return resolve_tree_edits(algorithm, slice, data, read_tree, visit);
-    }
-    git::ResolveOptions options{.algorithm = algorithm};
-    if (slice.is_thin()) {
-      options.read_external_base = read_tree;
-    }
+    const git::ResolveOptions options{.algorithm = algorithm};
     return git::resolve_run(data, options, [&](const git::ResolvedObject& object) {
       if ((object.type == git::ObjectType::blob) != (slice.kind == wire::SliceKind::blobs)) {
         throw Error(ErrorCode::corruption, "received an unexpected {} in a history slice",

@@ -8,9 +8,16 @@
 
 namespace weir::client {
 
-// If `is_repeated`, the node catches up first, so that its plan names no replaced segment.
+struct HistoryPlanOptions {
+  // The node catches up first, so that its plan names no replaced segment.
+  bool is_repeated = false;
+  // If set, the plan may have bundles of trees, with this many bytes inlined. The client must have
+  // every tree of its haves.
+  std::optional<uint64_t> max_inlined_tree_bytes;
+};
+
 wire::HistoryPlan request_history_plan(Remote& remote, const wire::HistoryRequest& request,
-                                       bool is_repeated = false);
+                                       const HistoryPlanOptions& options = {});
 
 // A plan of up to this estimated size is a small transfer (Remote::for_transfer()).
 inline constexpr uint64_t kMaxSmallHistoryBytes = 8 * kMebibyte;
@@ -28,14 +35,10 @@ void download_history_slice(FetchContext& context, const wire::HistorySlice& sli
                             bool is_one_of_many, uint64_t history_bytes, Bytes& buffer,
                             absl::FunctionRef<void(ByteView)> accept);
 
-using TreeReader = std::function<std::optional<git::Object>(const git::ObjectId&)>;
-
-// Builds and hashes each object of `data`. `read_tree` supplies the bases of a thin slice. Throws
-// corruption unless `data` is a valid run with the count and the kind of objects that `slice`
-// declares, or if `visit` throws invalid_input. An object from tree edits has no `entry`.
+// Builds and hashes each object of `data`. Throws corruption unless `data` is a valid run with the
+// count and the kind of objects that `slice` declares, or if `visit` throws invalid_input.
 void resolve_history_slice(git::HashAlgorithm algorithm, const wire::HistorySlice& slice,
-                           ByteView data, const TreeReader& read_tree,
-                           git::ResolvedObjectVisitor visit);
+                           ByteView data, git::ResolvedObjectVisitor visit);
 
 // Consecutive slices of a plan that become one pack.
 struct SliceGroup {

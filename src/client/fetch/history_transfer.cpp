@@ -19,6 +19,9 @@ constexpr size_t kSliceReservedBytes = 8 * kMebibyte;
 // Trees that would grow by more than this factor stay compressed.
 constexpr size_t kMaxTreeExpansionFactor = 2;
 
+// No group of slices has this name.
+constexpr std::string_view kTreePackName = "bundled-trees";
+
 constexpr size_t kMinEntryBytes = 9;  // A header, and the zlib stream of nothing.
 
 // Counts the objects in the slices of `kind`, or in all slices.
@@ -59,10 +62,12 @@ HistoryTransfer::HistoryTransfer(FetchContext& context, ObjectStore& store,
       store_(store),
       request_(request),
       plan_(plan),
+      tree_bundles_(plan.tree_bundles.empty() ? wire::BundlePlan()
+                                              : wire::BundlePlan::decode(plan.tree_bundles)),
       incoming_(incoming),
       progress_(progress),
       required_(RequiredTypes::for_request(request)),
-      reference_check_(store.get_algorithm(), count_objects(plan)) {
+      reference_check_(store.get_algorithm(), count_objects(plan) + tree_bundles_.count_trees()) {
   if (request.shallow && plan.boundary_change) {
     boundary_.insert(request.shallow->boundary.begin(), request.shallow->boundary.end());
     boundary_.insert(plan.boundary_change->added.begin(), plan.boundary_change->added.end());
@@ -87,11 +92,9 @@ HistoryFetchResult HistoryTransfer::run(size_t thread_count, const HistoryFetchH
   open_packs();
   const std::unique_ptr<Prefetch> prefetch =
       prefetch_history_slices(context_, list_absent_slices());
-  // The bases of tree deltas must be readable, so the other packs are finished first.
-  const size_t first_tree_delta =
-      std::ranges::find_if(plan_.slices, &wire::HistorySlice::is_thin) - plan_.slices.begin();
-  process_slices(0, first_tree_delta, thread_count);
-  process_slices(first_tree_delta, plan_.slices.size(), thread_count);
+  process_slices(thread_count);
+  // The bases of the edits must be readable, so the other packs are finished first.
+  receive_tree_bundles(thread_count);
   if (hooks.import_objects) {
     std::vector<git::ObjectId> ids = reference_check_.list_unmatched();
     std::ranges::copy(request_.wants, std::back_inserter(ids));
@@ -101,7 +104,9 @@ HistoryFetchResult HistoryTransfer::run(size_t thread_count, const HistoryFetchH
   check_complete();
 
   PackList packs;
-  packs.reserve(packs_.size());
+  if (tree_pack_) {
+    packs.push_back(tree_pack_);
+  }
   for (const IncomingPack& pack : packs_) {
     packs.push_back(pack.store.get_packs().at(0));
   }
@@ -134,6 +139,7 @@ void HistoryTransfer::open_packs() {
     }
     progress_.add_expected(TransferPhase::history, group.object_count);
   }
+  progress_.add_expected(TransferPhase::history, tree_bundles_.count_trees());
   incoming_.keep_only(resumed_names);
   for (IncomingPack& pack : packs_) {
     if (!pack.is_resumed) {
@@ -154,9 +160,8 @@ std::vector<const wire::HistorySlice*> HistoryTransfer::list_absent_slices() con
 }
 
 // Slices are taken in order, so few packs are unfinished at any time.
-void HistoryTransfer::process_slices(size_t begin, size_t end, size_t thread_count) {
-  run_on_workers<Bytes>(end - begin, thread_count, [&](size_t task, Bytes& buffer) {
-    const size_t index = begin + task;
+void HistoryTransfer::process_slices(size_t thread_count) {
+  run_on_workers<Bytes>(plan_.slices.size(), thread_count, [&](size_t index, Bytes& buffer) {
     IncomingPack& pack = *std::ranges::upper_bound(
         packs_, index, {}, [](const IncomingPack& candidate) { return candidate.slices.end; });
     if (pack.is_resumed) {
@@ -164,7 +169,7 @@ void HistoryTransfer::process_slices(size_t begin, size_t end, size_t thread_cou
       return;
     }
     buffer.reserve(kSliceReservedBytes);
-    download_history_slice(slice_context_, plan_.slices[index], end - begin > 1,
+    download_history_slice(slice_context_, plan_.slices[index], plan_.slices.size() > 1,
                            estimate_bytes(plan_), buffer,
                            [&](ByteView data) { receive_slice(index, pack, data); });
     if (--pack.pending_count == 0) {
@@ -175,13 +180,35 @@ void HistoryTransfer::process_slices(size_t begin, size_t end, size_t thread_cou
   });
 }
 
+void HistoryTransfer::receive_tree_bundles(size_t thread_count) {
+  if (tree_bundles_.pieces.empty()) {
+    return;
+  }
+  const BundledTrees trees(tree_bundles_,
+                           download_tree_pieces(context_, tree_bundles_, thread_count),
+                           std::bind_front(&HistoryTransfer::read_base_tree, this), thread_count);
+  reference_check_.add_objects({}, trees.list_external_subtrees());
+  if (trees.get_count() > 0) {
+    const ObjectStore store(incoming_.get_objects_directory(std::string(kTreePackName)),
+                            store_.get_algorithm());
+    const std::unique_ptr<PackWriter> writer = create_incoming_pack(store, trees.get_count());
+    trees.write_trees(*writer, thread_count, [&](std::span<const git::PackIndexEntry> entries) {
+      reference_check_.add_objects(entries, {});
+    });
+    writer->commit();
+    tree_pack_ = store.get_packs().at(0);
+  }
+  object_count_ += trees.get_count();
+  byte_count_ += trees.get_received_bytes();
+  progress_.add_received(TransferPhase::history, tree_bundles_.count_trees(),
+                         trees.get_received_bytes());
+}
+
 void HistoryTransfer::receive_slice(size_t index, IncomingPack& pack, ByteView data) {
   const wire::HistorySlice& slice = plan_.slices[index];
-  // A pack on disk must hold the bases of its deltas, so these trees are stored whole. Trees are
-  // mostly ids, and compressing them would save an eighth. So a shallow fetch also stores a slice
-  // of whole trees uncompressed: they are the bases of the next syncs (journal/agent-cost.md).
-  bool is_encoded_again =
-      slice.is_thin() || (!boundary_.empty() && slice.kind == wire::SliceKind::history);
+  // Trees are mostly ids, and compressing them would save an eighth. So a shallow fetch stores a
+  // slice of trees uncompressed: they are the bases of the next syncs (journal/agent-cost.md).
+  bool is_encoded_again = !boundary_.empty() && slice.kind == wire::SliceKind::history;
   Summary summary;
   EntryRun run;
   summary.entries.reserve(std::min<uint64_t>(slice.object_count, data.size() / kMinEntryBytes));
@@ -196,17 +223,12 @@ void HistoryTransfer::receive_slice(size_t index, IncomingPack& pack, ByteView d
   };
   run.data.reserve(has_buffer ? kSliceReservedBytes : 0);
   resolve_history_slice(
-      store_.get_algorithm(), slice, data,
-      [&](const git::ObjectId& id) { return read_base_tree(id); },
-      [&](const git::ResolvedObject& object) {
+      store_.get_algorithm(), slice, data, [&](const git::ResolvedObject& object) {
         summarize(object, summary);
-        if (!slice.is_thin()) {
-          summary.entries.push_back(
-              {object.id, git::compute_entry_crc(object.entry), object.offset});
-          is_encoded_again &=
-              object.header.type == git::EntryType::tree &&
-              run.data.size() + object.content.size() <= kMaxTreeExpansionFactor * data.size();
-        }
+        summary.entries.push_back({object.id, git::compute_entry_crc(object.entry), object.offset});
+        is_encoded_again &=
+            object.header.type == git::EntryType::tree &&
+            run.data.size() + object.content.size() <= kMaxTreeExpansionFactor * data.size();
         if (is_encoded_again) {
           const uint64_t offset = run.data.size();
           git::append_object_entry(run.data, object.type, object.content, git::kNoCompression);
@@ -226,13 +248,10 @@ void HistoryTransfer::receive_slice(size_t index, IncomingPack& pack, ByteView d
 void HistoryTransfer::reread_slice(size_t index, const IncomingPack& pack) {
   const Pack& file = *pack.store.get_packs().front();
   const SliceRange range = pack.ranges[index - pack.slices.begin];
-  wire::HistorySlice slice = plan_.slices[index];
-  if (slice.is_thin()) {
-    slice.kind = wire::SliceKind::history;  // Its trees were stored whole.
-  }
+  const wire::HistorySlice& slice = plan_.slices[index];
   Summary summary;
   resolve_history_slice(
-      store_.get_algorithm(), slice, file.get_data().substr(range.offset, range.size), {},
+      store_.get_algorithm(), slice, file.get_data().substr(range.offset, range.size),
       [&](const git::ResolvedObject& object) {
         if (!file.get_index().find_position(object.id)) {
           throw Error(ErrorCode::corruption, "{} is damaged", file.get_path().string());

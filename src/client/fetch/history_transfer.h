@@ -6,6 +6,7 @@
 #include <deque>
 #include <future>
 
+#include "client/fetch/bundled_trees.h"
 #include "client/fetch/history_fetch.h"
 #include "client/fetch/history_slices.h"
 #include "client/fetch/incoming_packs.h"
@@ -70,7 +71,8 @@ class HistoryTransfer {
 
   void open_packs();
   std::vector<const wire::HistorySlice*> list_absent_slices() const;
-  void process_slices(size_t begin, size_t end, size_t thread_count);
+  void process_slices(size_t thread_count);
+  void receive_tree_bundles(size_t thread_count);
   void receive_slice(size_t index, IncomingPack& pack, ByteView data);
   void reread_slice(size_t index, const IncomingPack& pack);
   std::optional<git::Object> read_base_tree(const git::ObjectId& id) const;
@@ -85,12 +87,14 @@ class HistoryTransfer {
   TreeReader read_have_tree_;  // May be empty.
   const wire::HistoryRequest& request_;
   const wire::HistoryPlan& plan_;
+  const wire::BundlePlan tree_bundles_;
   const IncomingPacks& incoming_;
   TransferProgress& progress_;
   const RequiredTypes required_;
   absl::flat_hash_set<git::ObjectId> boundary_;  // Commits that may arrive without their parents.
 
   std::deque<IncomingPack> packs_;
+  PackPointer tree_pack_;  // From `tree_bundles_`, or null.
   BufferPool run_buffers_;
   ReferenceCheck reference_check_;
   std::atomic<uint64_t> object_count_ = 0;

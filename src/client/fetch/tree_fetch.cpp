@@ -90,56 +90,90 @@ bool has_all_subtrees(const ObjectStore& store, const git::ObjectId& root_tree) 
   return true;
 }
 
-void download_trees(FetchContext& context, ObjectStore& store, const wire::CheckoutRequest& query,
-                    TransferProgress& progress) {
+// The trees do not prove that their subtrees are present, so their pack is visible at once.
+void download_bundled_trees(FetchContext& context, ObjectStore& store, wire::BundleRequest request,
+                            TransferProgress& progress) {
+  request.max_inlined_bytes = choose_inlined_tree_bytes(context);
+  request.selects_trees = true;
+  const Bytes body = request.encode();
+  const auto plan = context.remote.download_message<wire::BundlePlan>(
+      {.endpoint = std::string(wire::kBundlePlanEndpoint),
+       .body = body,
+       .prefers_current_node = true});
+  progress.add_expected(TransferPhase::history, plan.count_trees());
+  const BundledTrees trees(
+      plan, download_tree_pieces(context, plan, kThreadCount),
+      [&](const git::ObjectId& id) { return store.try_read(id); }, kThreadCount);
+  PackWriter writer(store, {.expected_entry_count = trees.get_count()});
+  trees.write_trees(writer, kThreadCount, [](std::span<const git::PackIndexEntry>) {});
+  writer.commit();
+  progress.add_received(TransferPhase::history, plan.count_trees(), trees.get_received_bytes());
+}
+
+// `query` has no base, so a node of release 0.5.0 also answers with history slices.
+void download_whole_trees(FetchContext& context, ObjectStore& store,
+                          const wire::CheckoutRequest& query, TransferProgress& progress) {
   const Bytes body = query.encode();
-  context.remote.discover_nodes();
-  RemoteRequest plan_request{
-      .endpoint = std::string(wire::kTreePlanEndpoint), .body = body, .prefers_current_node = true};
-  plan_request.headers.set(wire::kTreeEditsHeader, "1");
-  const auto plan = context.remote.download_message<wire::HistoryPlan>(plan_request);
+  const auto plan = context.remote.download_message<wire::HistoryPlan>(
+      {.endpoint = std::string(wire::kTreePlanEndpoint),
+       .body = body,
+       .prefers_current_node = true});
   // Under this filter the transfer does not require the subtrees of a received tree.
   const wire::HistoryRequest request{.algorithm = store.get_algorithm(), .filter = "tree:0"};
   const IncomingPacks incoming(store);
   HistoryTransfer(context, store, request, plan, incoming, progress).run(kThreadCount, {});
 }
 
+// Returns false if the plan is unavailable or unusable.
+bool try_download(absl::FunctionRef<void()> download) {
+  try {
+    download();
+    return true;
+  } catch (const Error& error) {
+    constexpr std::array kPlanFailures = {ErrorCode::not_found, ErrorCode::expired,
+                                          ErrorCode::invalid_input, ErrorCode::corruption,
+                                          ErrorCode::limit_exceeded};
+    if (std::ranges::count(kPlanFailures, error.get_code()) == 0) {
+      throw;
+    }
+    return false;
+  }
+}
+
 }  // namespace
 
-void fetch_cone_trees(LocalRepository& repository, ObjectFetcher& fetcher,
-                      const git::ObjectId& root_tree, const git::SparseProfile& cone,
-                      const std::optional<git::ObjectId>& base_tree) {
+void fetch_cone_trees(LocalRepository& repository, ObjectFetcher& fetcher, const CommitTree& target,
+                      const git::SparseProfile& cone, const std::optional<CommitTree>& base) {
   ObjectStore& store = repository.get_objects();
   const std::vector<std::string> absent =
       cone.is_full() ? cone.get_directories()
-                     : list_absent_directories(store, root_tree, cone.get_directories());
-  if (cone.is_full() ? has_all_subtrees(store, root_tree) : absent.empty()) {
+                     : list_absent_directories(store, target.tree, cone.get_directories());
+  if (cone.is_full() ? has_all_subtrees(store, target.tree) : absent.empty()) {
     return;
   }
-  wire::CheckoutRequest query{.target_tree = root_tree};
+  wire::CheckoutRequest query{.target_tree = target.tree};
   if (!cone.is_full()) {
     query.cone_directories = absent;
   }
-  if (base_tree && list_absent_directories(store, *base_tree, absent).empty()) {
-    query.base_tree = base_tree;
-  }
-  const auto try_download = [&] {
-    try {
-      download_trees(fetcher.get_context(), store, query, fetcher.get_progress());
-      return true;
-    } catch (const Error& error) {
-      constexpr std::array kPlanFailures = {ErrorCode::not_found, ErrorCode::expired,
-                                            ErrorCode::invalid_input, ErrorCode::corruption,
-                                            ErrorCode::limit_exceeded};
-      if (std::ranges::count(kPlanFailures, error.get_code()) == 0) {
-        throw;
-      }
-      return false;
+  wire::BundleRequest request{.checkout = query, .target_commit = target.commit};
+  if (base) {
+    const std::vector<std::string> absent_in_base =
+        list_absent_directories(store, base->tree, cone.get_directories());
+    if (absent_in_base.empty() && !cone.is_full()) {
+      // Workspaces share the bundles of a cone, and not those of its changed directories.
+      request.checkout.cone_directories = cone.get_directories();
     }
-  };
+    if (absent_in_base.empty() || list_absent_directories(store, base->tree, absent).empty()) {
+      request.checkout.base_tree = base->tree;
+      request.base_commit = base->commit;
+    }
+  }
+  FetchContext& context = fetcher.get_context();
+  context.remote.discover_nodes();
   // The base may be a local commit's tree, or lack some of its subtrees.
-  if (!try_download() && std::exchange(query.base_tree, std::nullopt)) {
-    try_download();
+  if (!try_download(
+          [&] { download_bundled_trees(context, store, request, fetcher.get_progress()); })) {
+    try_download([&] { download_whole_trees(context, store, query, fetcher.get_progress()); });
   }
 }
 

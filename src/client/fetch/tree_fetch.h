@@ -7,13 +7,17 @@
 
 namespace weir::client {
 
-// Fetches, with one plan, the trees of those directories of `cone` that are absent below
-// `root_tree`. They travel as deltas if the same directories of `base_tree` are present.
+struct CommitTree {
+  git::ObjectId commit;
+  git::ObjectId tree;  // The root tree of `commit`.
+};
+
+// Fetches, with one plan, the trees of those directories of `cone` that are absent below `target`.
+// They travel as edits if the same directories of `base` are present.
 //
-// It is only an optimisation: it does nothing if the cluster lacks `root_tree` or the endpoint, so
-// a reader of trees must still fetch what it misses.
-void fetch_cone_trees(LocalRepository& repository, ObjectFetcher& fetcher,
-                      const git::ObjectId& root_tree, const git::SparseProfile& cone,
-                      const std::optional<git::ObjectId>& base_tree);
+// It is only an optimisation: it does nothing if the cluster lacks the root tree, so a reader of
+// trees must still fetch what it misses.
+void fetch_cone_trees(LocalRepository& repository, ObjectFetcher& fetcher, const CommitTree& target,
+                      const git::SparseProfile& cone, const std::optional<CommitTree>& base);
 
 }  // namespace weir::client

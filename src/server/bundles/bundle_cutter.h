@@ -1,7 +1,7 @@
 #pragma once
 
 #include "git/sparse_profile.h"
-#include "server/native/checkout/tree_differ.h"
+#include "server/diff/tree_differ.h"
 #include "wire/bundles.h"
 
 namespace weir::server {

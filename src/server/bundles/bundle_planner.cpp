@@ -3,6 +3,7 @@
 #include "graph/history_index.h"
 #include "server/bundles/bundle_cutter.h"
 #include "server/bundles/shared_work.h"
+#include "server/diff/tree_cutter.h"
 #include "server/native/request_objects.h"
 #include "wire/fields.h"
 
@@ -68,8 +69,8 @@ struct BundlePlanner::Query {
   Bytes cut_hash;
 };
 
-BundlePlanner::BundlePlanner(DiffCache& diffs, Metrics& metrics)
-    : diffs_(diffs),
+BundlePlanner::BundlePlanner(SliceCaches& caches, Metrics& metrics)
+    : caches_(caches),
       bundles_(kCacheBytes, kCacheShardCount),
       cut_count_(metrics.add_counter("weir_bundle_cuts_total",
                                      "Bundles whose trees this node compared and cut")),
@@ -80,20 +81,22 @@ wire::BundlePlan BundlePlanner::create_plan(Repository& repository,
                                             const storage::ObjectReader& reader,
                                             const wire::BundleRequest& request) {
   Query query{repository, reader, request, make_profile(request.checkout)};
-  query.cut_hash = compute_sha256(
-      wire::encode_fields(request.checkout.allows_deltas, query.profile.get_directories()));
+  query.cut_hash = compute_sha256(wire::encode_fields(
+      request.selects_trees, request.checkout.allows_deltas, query.profile.get_directories()));
   std::optional<wire::BundlePlan> plan;
   // The move itself does not need the trees between its two commits.
   skip_if_unreadable([&] { plan = try_join_shared_bundles(query); });
-  if (plan) {
-    shared_plan_count_.Increment();
-    return std::move(*plan);
+  (plan ? shared_plan_count_ : direct_plan_count_).Increment();
+  if (!plan) {
+    plan = plan_with_optional_base(request.checkout, [&](const wire::CheckoutRequest& used) {
+      return *get_bundle(query, {used.base_tree.value_or(git::ObjectId(reader.get_algorithm())),
+                                 used.target_tree});
+    });
   }
-  direct_plan_count_.Increment();
-  return plan_with_optional_base(request.checkout, [&](const wire::CheckoutRequest& used) {
-    return *get_bundle(
-        query, {used.base_tree.value_or(git::ObjectId(reader.get_algorithm())), used.target_tree});
-  });
+  if (request.selects_trees) {
+    plan->root_tree = request.checkout.target_tree;
+  }
+  return std::move(*plan);
 }
 
 std::optional<wire::BundlePlan> BundlePlanner::try_join_shared_bundles(const Query& query) {
@@ -114,13 +117,15 @@ std::optional<wire::BundlePlan> BundlePlanner::try_join_shared_bundles(const Que
   }
   wire::BundlePlan plan;
   uint64_t blob_count = 0;
-  for (const TreePair& trees : ranges) {
-    const PlanPointer bundle = get_bundle(query, trees);
+  for (size_t index = 0; index < ranges.size(); ++index) {
+    const PlanPointer bundle = get_bundle(query, ranges[index]);
     blob_count += bundle->count_blobs();
     if (blob_count > request.max_blob_count) {
       return std::nullopt;
     }
-    std::ranges::copy(bundle->pieces, std::back_inserter(plan.pieces));
+    for (const wire::BundlePiece& piece : bundle->pieces) {
+      plan.pieces.emplace_back(piece).bundle_index = index;
+    }
     std::ranges::copy(bundle->excluded_blobs, std::back_inserter(plan.excluded_blobs));
   }
   return plan;
@@ -134,14 +139,23 @@ BundlePlanner::PlanPointer BundlePlanner::get_bundle(const Query& query, const T
   return run_shared(cuts_, key, [&] {
     PlanPointer bundle = bundles_.find(key);
     if (!bundle) {
-      TreeDiffer differ(query.repository.get_id(), query.reader, diffs_);
-      bundle = std::make_shared<const wire::BundlePlan>(
-          cut_bundle(differ, trees, query.profile, query.request.checkout.allows_deltas));
+      bundle = std::make_shared<const wire::BundlePlan>(cut_selected_objects(query, trees));
       bundles_.insert(key, bundle, estimate_bytes(*bundle));
       cut_count_.Increment();
     }
     return bundle;
   });
+}
+
+wire::BundlePlan BundlePlanner::cut_selected_objects(const Query& query, const TreePair& trees) {
+  if (query.request.selects_trees) {
+    const TreeOrdinals roots{get_tree_ordinal(query.reader, trees.base),
+                             get_tree_ordinal(query.reader, trees.target)};
+    const TreeEncoder encoder(caches_.trees, query.repository.get_id(), query.reader);
+    return {.pieces = cut_trees(encoder, roots, query.profile)->pieces};
+  }
+  TreeDiffer differ(query.repository.get_id(), query.reader, caches_.diffs);
+  return cut_bundle(differ, trees, query.profile, query.request.checkout.allows_deltas);
 }
 
 }  // namespace weir::server

@@ -2,7 +2,7 @@
 
 #include "server/bundles/range_planner.h"
 #include "server/metrics/metrics.h"
-#include "server/native/checkout/tree_differ.h"
+#include "server/native/slice_caches.h"
 #include "server/repository/repository.h"
 #include "wire/bundles.h"
 
@@ -17,7 +17,7 @@ std::vector<TreePair> plan_tree_pairs(graph::HistoryIndex& history,
 class BundlePlanner {
  public:
   // The arguments must outlive the planner.
-  BundlePlanner(DiffCache& diffs, Metrics& metrics);
+  BundlePlanner(SliceCaches& caches, Metrics& metrics);
 
   // `reader` reads `repository`, and has the trees of `request`.
   wire::BundlePlan create_plan(Repository& repository, const storage::ObjectReader& reader,
@@ -32,8 +32,9 @@ class BundlePlanner {
   // Returns nullopt if the shared bundles do not suit the request.
   std::optional<wire::BundlePlan> try_join_shared_bundles(const Query& query);
   PlanPointer get_bundle(const Query& query, const TreePair& trees);
+  wire::BundlePlan cut_selected_objects(const Query& query, const TreePair& trees);
 
-  DiffCache& diffs_;
+  SliceCaches& caches_;
   LruCache<BundleKey, wire::BundlePlan> bundles_;
   SingleFlight<BundleKey, PlanPointer> cuts_;
   prometheus::Counter& cut_count_;

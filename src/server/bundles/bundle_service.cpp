@@ -1,6 +1,7 @@
 #include "server/bundles/bundle_service.h"
 
 #include "server/bundles/plan_completion.h"
+#include "server/diff/tree_selection.h"
 #include "server/http/native_pattern.h"
 #include "server/native/request_objects.h"
 #include "server/peer/segment_protocol.h"
@@ -23,7 +24,7 @@ BundleService::BundleService(const Path& directory, uint64_t capacity_bytes,
       admission_(dependencies.admission),
       store_(directory, capacity_bytes, dependencies.disk, dependencies.metrics),
       supplier_(store_, dependencies.caches, dependencies.peers, dependencies.metrics),
-      planner_(dependencies.caches.diffs, dependencies.metrics),
+      planner_(dependencies.caches, dependencies.metrics),
       warmer_(repositories_, supplier_, dependencies.caches, capacity_bytes, dependencies.metrics),
       sent_bytes_(dependencies.metrics.add_counter("weir_bundle_sent_bytes_total",
                                                    "Bytes of bundles that were sent to clients")),
@@ -43,6 +44,24 @@ void BundleService::register_routes(Router& router) {
       {"GET",
        fmt::format("{}{{repository_id}}/{}/{{key}}", kPeerRepositoriesPath, kPeerPieceEndpoint),
        Access::member, std::bind_front(&BundleService::serve_piece_to_peer, this)});
+}
+
+std::optional<wire::BundlePlan> BundleService::plan_many_trees(Repository& repository,
+                                                               const storage::ObjectReader& reader,
+                                                               const wire::BundleRequest& request) {
+  try {
+    wire::BundlePlan plan = planner_.create_plan(repository, reader, request);
+    if (plan.count_trees() < kMinBundledTreeCount) {
+      return std::nullopt;
+    }
+    sent_bytes_.Increment(static_cast<double>(complete_plan(supplier_, repository, request, plan)));
+    return plan;
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::limit_exceeded && !is_unreadable(error)) {
+      throw;
+    }
+    return std::nullopt;
+  }
 }
 
 void BundleService::serve_plan(net::Request& request, net::Response& response) {

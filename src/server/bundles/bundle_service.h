@@ -27,6 +27,11 @@ class BundleService {
   // The service must outlive the handlers' calls.
   void register_routes(Router& router);
 
+  // The TreeBundlePlanner of the native routes.
+  std::optional<wire::BundlePlan> plan_many_trees(Repository& repository,
+                                                  const storage::ObjectReader& reader,
+                                                  const wire::BundleRequest& request);
+
  private:
   void serve_plan(net::Request& request, net::Response& response);
   void serve_piece(net::Request& request, net::Response& response);

@@ -51,6 +51,15 @@ Bytes PieceBuilder::build_piece(const Repository& repository, const storage::Obj
                                 const PieceKey& key) {
   const Slot slot(*this);
   const Clock::time_point start_time = Clock::now();
+  const auto* trees = std::get_if<TreePieceKey>(&key.source);
+  Bytes piece = trees != nullptr ? trees->build_piece({caches_.trees, repository.get_id(), reader})
+                                 : build_blob_piece(repository, reader, key);
+  build_seconds_.Observe(get_seconds_since(start_time));
+  return piece;
+}
+
+Bytes PieceBuilder::build_blob_piece(const Repository& repository,
+                                     const storage::ObjectReader& reader, const PieceKey& key) {
   TreeDiffer differ(repository.get_id(), reader, caches_.diffs);
   const std::vector<ChangedBlob> blobs = key.list_blobs(reader, differ);
   caches_.filler.fill_records(repository, reader, blobs, std::nullopt);
@@ -74,7 +83,6 @@ Bytes PieceBuilder::build_piece(const Repository& repository, const storage::Obj
     (blob.base_id.is_zero() ? piece : records_with_bases) += record;
   }
   piece += wire::group_deltas(reader.get_algorithm(), records_with_bases);
-  build_seconds_.Observe(get_seconds_since(start_time));
   return piece;
 }
 

@@ -30,6 +30,9 @@ class PieceBuilder {
  private:
   class Slot;
 
+  Bytes build_blob_piece(const Repository& repository, const storage::ObjectReader& reader,
+                         const PieceKey& key);
+
   SliceCaches& caches_;
   prometheus::Histogram& build_seconds_;
   const size_t max_running_count_;

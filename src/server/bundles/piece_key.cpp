@@ -39,6 +39,9 @@ Bytes PieceKey::encode() const {
   if (const auto* ranges = std::get_if<SliceKey>(&source)) {
     return wire::encode_fields(wire::BundlePieceKind::directory_ranges, *ranges);
   }
+  if (const auto* trees = std::get_if<TreePieceKey>(&source)) {
+    return trees->encode();
+  }
   return wire::encode_single_blob_key(std::get<wire::RequestedObject>(source));
 }
 
@@ -50,6 +53,8 @@ PieceKey PieceKey::decode(git::HashAlgorithm algorithm, ByteView key) {
       return {decoder.read_to_end<SliceKey>()};
     case wire::BundlePieceKind::single_blob:
       return {decoder.read_to_end<wire::RequestedObject>()};
+    case wire::BundlePieceKind::tree_edits:
+      return {decoder.read_to_end<TreePieceKey>()};
   }
   decoder.fail(fmt::format("kind {} is unknown", static_cast<int>(kind)));
 }
@@ -57,6 +62,9 @@ PieceKey PieceKey::decode(git::HashAlgorithm algorithm, ByteView key) {
 std::vector<git::ObjectId> PieceKey::list_required_objects() const {
   if (const auto* ranges = std::get_if<SliceKey>(&source)) {
     return ranges->list_trees();
+  }
+  if (const auto* trees = std::get_if<TreePieceKey>(&source)) {
+    return trees->list_trees();
   }
   return {std::get<wire::RequestedObject>(source).id};
 }

@@ -2,7 +2,8 @@
 
 #include <variant>
 
-#include "server/native/checkout/slice_key.h"
+#include "server/diff/slice_key.h"
+#include "server/diff/tree_piece_key.h"
 #include "wire/bundles.h"
 
 namespace weir::server {
@@ -17,17 +18,17 @@ uint64_t estimate_piece_cost(const ChangedBlob& blob);
 // The name of a piece of a bundle. It depends on no state of a node, so any node can build the
 // piece again.
 struct PieceKey {
-  // Ranges of directories, or one blob that bundles exclude.
-  std::variant<SliceKey, wire::RequestedObject> source;
+  // The blobs of ranges of directories, one blob that bundles exclude, or trees.
+  std::variant<SliceKey, wire::RequestedObject, TreePieceKey> source;
 
   Bytes encode() const;
   // Throws invalid_input.
   static PieceKey decode(git::HashAlgorithm algorithm, ByteView key);
 
-  // A repository that has these objects has every blob of the piece.
+  // A repository that has these objects has every object of the piece.
   std::vector<git::ObjectId> list_required_objects() const;
   bool has_required_objects(const storage::ObjectReader& reader) const;
-  // Throws invalid_input or limit_exceeded for a key that no plan has.
+  // For a piece of blobs. Throws invalid_input or limit_exceeded for a key that no plan has.
   std::vector<ChangedBlob> list_blobs(const storage::ObjectReader& reader,
                                       TreeDiffer& differ) const;
 };

@@ -20,7 +20,9 @@ constexpr uint64_t kMaxInlinedBytes = kMebibyte;
 uint64_t estimate_size(const wire::BundlePiece& piece) {
   constexpr uint64_t kBytesPerBlob = 64;
   constexpr uint64_t kContentDivisor = 4;
-  return piece.blob_count * kBytesPerBlob + piece.content_bytes / kContentDivisor;
+  return piece.tree_count > 0
+             ? piece.edit_bytes
+             : piece.blob_count * kBytesPerBlob + piece.content_bytes / kContentDivisor;
 }
 
 // Returns the indexes of the smallest pieces that are expected to fit in `limit_bytes`.

@@ -39,7 +39,6 @@ bool reads_objects(const Route& route) {
                                        make_native_pattern(wire::kReachabilityEndpoint),
                                        make_native_pattern(wire::kSizesEndpoint),
                                        make_native_pattern(wire::kSurveyEndpoint),
-                                       make_native_pattern(wire::kTreeDeltasEndpoint),
                                        make_native_pattern(wire::kTreePlanEndpoint)};
   return route.access == Access::read &&
          std::ranges::any_of(kPatterns, [&](const std::string& pattern) {

@@ -11,8 +11,8 @@
 #include <variant>
 
 #include "replication/model/repositories.h"
+#include "server/diff/tree_differ.h"
 #include "server/metrics/metrics.h"
-#include "server/native/checkout/tree_differ.h"
 #include "util/lru_cache.h"
 
 namespace weir::server {

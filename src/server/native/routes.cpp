@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "graph/object_selection.h"
+#include "server/diff/tree_selection.h"
 #include "server/http/native_pattern.h"
 #include "server/native/history_plan.h"
 #include "server/native/planned_segments.h"
@@ -14,8 +15,6 @@
 #include "server/native/ref_listing.h"
 #include "server/native/request_objects.h"
 #include "server/native/shallow_selection.h"
-#include "server/native/tree_selection.h"
-#include "server/native/trees/tree_slice_key.h"
 #include "server/upload_pack/revision.h"
 #include "storage/pack/pack_assembler.h"
 #include "util/outage.h"
@@ -52,27 +51,28 @@ std::vector<ChangedBlob> list_requested_blobs(const storage::ObjectReader& reade
   return blobs;
 }
 
-// A plan may come from a cache, or from another node, so a slice can name a base that is
-// unreadable. The error then makes the client go on without bases.
-Bytes build_tree_slice(const TreeSliceKey& key, TreeCache& cache, const Repository& repository,
-                       const storage::ObjectReader& reader) {
-  try {
-    return key.build_body(cache, repository.get_id(), reader);
-  } catch (const Error& error) {
-    const auto has_base = [](const SlicePart& part) { return !part.trees.base.is_zero(); };
-    if (!is_unreadable(error) || std::ranges::none_of(key.parts, has_base)) {
-      throw;
-    }
-    throw Error(ErrorCode::invalid_input, "the slice needs a tree that is unreadable: {}",
-                error.what());
+wire::BundleRequest make_tree_request(const TreeEncoder& encoder, TreeOrdinals roots,
+                                      uint64_t max_inlined_bytes) {
+  wire::BundleRequest request{.checkout = {.target_tree = encoder.get_id(roots.target)},
+                              .max_inlined_bytes = max_inlined_bytes,
+                              .selects_trees = true};
+  if (roots.base != kNoTree) {
+    request.checkout.base_tree = encoder.get_id(roots.base);
   }
+  return request;
 }
+
+// The objects of a history plan.
+struct PlannedObjects {
+  storage::ObjectSet sliced;
+  std::optional<wire::BundlePlan> tree_bundles;
+};
 
 class NativeService {
  public:
   NativeService(const replication::ReplicatedLog& log, AdmissionController& admission,
-                SliceCaches& caches)
-      : log_(log), admission_(admission), caches_(caches) {}
+                SliceCaches& caches, TreeBundlePlanner plan_trees)
+      : log_(log), admission_(admission), caches_(caches), plan_trees_(std::move(plan_trees)) {}
 
   void serve_refs(Repository& repository, net::Request& request, net::Response& response) {
     auto query = wire::RefsRequest::decode(request.read_body(wire::kMaxRequestBytes));
@@ -131,54 +131,33 @@ class NativeService {
       boundary_change =
           limit_selection(reader, repository.get_history(), *query.shallow, selection);
     }
-    const wire::BoundaryChange change = boundary_change.value_or(wire::BoundaryChange());
-    const TreeEncoder encoder = make_tree_encoder(repository, reader, request);
-    TreeSlicePlan trees;
-    if (query.allows_tree_deltas && change.added.size() == 1) {
-      trees = extract_boundary_trees(encoder, repository.get_history(),
-                                     reader.get_ordinal(change.added.front()), selection);
-    }
-    storage::ObjectSet objects = graph::select_objects(reader, repository.get_history(), selection);
-    if (query.allows_tree_deltas && !selection.haves.empty() && change == wire::BoundaryChange()) {
-      trees = plan_run_trees(encoder, repository.get_history(), objects);
-    }
-    objects -= collect_trees(trees);
-    wire::HistoryPlan plan = history_planner_.plan(repository.get_id(), reader, std::move(objects));
-    lease_planned_segments(repository, plan);
-    std::ranges::move(trees.slices, std::back_inserter(plan.slices));
+    PlannedObjects objects = select_planned_objects(
+        repository, reader, std::move(selection), boundary_change.value_or(wire::BoundaryChange()),
+        parse_unsigned(request.headers.find(wire::kTreeBundlesHeader).value_or("")));
+    wire::HistoryPlan plan = plan_slices(repository, reader, std::move(objects.sliced));
     plan.boundary_change = std::move(boundary_change);
+    plan.tree_bundles = objects.tree_bundles ? objects.tree_bundles->encode() : Bytes();
     response.send(wire::kContentType, plan.encode());
   }
 
+  // For a client that cannot use the bundles of trees.
   void serve_tree_plan(Repository& repository, net::Request& request, net::Response& response) {
     const auto query = wire::CheckoutRequest::decode(request.read_body(wire::kMaxRequestBytes));
     const storage::ObjectReader reader = open_checkout_reader(repository, query);
     const git::SparseProfile profile = make_profile(query);
     const auto ticket = admission_.admit(CostClass::bulk);
-    const TreeEncoder encoder = make_tree_encoder(repository, reader, request);
-    const auto create_slices = [&](const wire::CheckoutRequest& used) {
+    const TreeEncoder encoder(caches_.trees, repository.get_id(), reader);
+    const auto select_trees = [&](const wire::CheckoutRequest& used) {
       const TreeOrdinals roots{used.base_tree ? get_tree_ordinal(reader, *used.base_tree) : kNoTree,
                                get_tree_ordinal(reader, used.target_tree)};
-      return plan_tree_slices(encoder, roots, profile).slices;
+      return collect_trees(*cut_trees(encoder, roots, profile));
     };
-    const wire::HistoryPlan plan{.algorithm = reader.get_algorithm(),
-                                 .slices = plan_with_optional_base(query, create_slices)};
-    response.send(wire::kContentType, plan.encode());
-  }
-
-  void serve_tree_slice(Repository& repository, net::Request& request, net::Response& response) {
-    const auto key = TreeSliceKey::decode(repository.get_algorithm(), read_key_parameter(request));
-    const storage::ObjectReader reader = open_reader_with_objects(repository, key.list_trees());
-    const auto ticket = admission_.admit(CostClass::bulk);
-    response.send(wire::kContentType, build_tree_slice(key, caches_.trees, repository, reader));
-    response.wait_until_delivered();
+    response.send(
+        wire::kContentType,
+        plan_slices(repository, reader, plan_with_optional_base(query, select_trees)).encode());
   }
 
   void serve_history_slice(Repository& repository, net::Request& request, net::Response& response) {
-    if (TreeSliceKey::has_prefix(read_key_parameter(request))) {
-      serve_tree_slice(repository, request, response);
-      return;
-    }
     std::vector<storage::SegmentPointer> segments;
     std::vector<storage::EntrySelection> selections;
     for (const storage::HistoryRun& run : decode_history_key(read_key_parameter(request))) {
@@ -222,15 +201,58 @@ class NativeService {
   }
 
  private:
-  TreeEncoder make_tree_encoder(const Repository& repository, const storage::ObjectReader& reader,
-                                const net::Request& request) {
-    return {caches_.trees, repository.get_id(), reader,
-            request.headers.find(wire::kTreeEditsHeader).has_value()};
+  // `max_inlined_bytes` is unset if the client accepts no bundles of trees.
+  PlannedObjects select_planned_objects(Repository& repository, const storage::ObjectReader& reader,
+                                        graph::SelectionRequest selection,
+                                        const wire::BoundaryChange& change,
+                                        std::optional<uint64_t> max_inlined_bytes) {
+    graph::HistoryIndex& history = repository.get_history();
+    const TreeEncoder encoder(caches_.trees, repository.get_id(), reader);
+    const std::optional<TreeMove> move =
+        change.added.size() == 1
+            ? find_boundary_move(reader, history, reader.get_ordinal(change.added.front()),
+                                 selection)
+            : std::nullopt;
+    if (!max_inlined_bytes) {
+      return {select_objects_with_cut(encoder, history, std::move(selection), move)};
+    }
+    PlannedObjects objects;
+    if (move && move->roots.target != kNoTree) {
+      wire::BundleRequest request = make_tree_request(encoder, move->roots, *max_inlined_bytes);
+      request.target_commit = change.added.front();
+      if (move->base_commit && request.checkout.base_tree) {
+        request.base_commit = reader.get_id(*move->base_commit);
+      }
+      objects.tree_bundles = plan_trees_(repository, reader, request);
+      if (objects.tree_bundles) {
+        selection.commit_without_content = move->target_commit;
+      }
+    }
+    objects.sliced = graph::select_objects(reader, history, selection);
+    if (selection.haves.empty() || change != wire::BoundaryChange()) {
+      return objects;
+    }
+    if (const std::optional<TreeOrdinals> run = find_large_run(encoder, history, objects.sliced)) {
+      objects.tree_bundles =
+          plan_trees_(repository, reader, make_tree_request(encoder, *run, *max_inlined_bytes));
+      if (objects.tree_bundles) {
+        objects.sliced -= collect_trees(*cut_trees(encoder, *run));
+      }
+    }
+    return objects;
+  }
+
+  wire::HistoryPlan plan_slices(Repository& repository, const storage::ObjectReader& reader,
+                                storage::ObjectSet objects) {
+    wire::HistoryPlan plan = history_planner_.plan(repository.get_id(), reader, std::move(objects));
+    lease_planned_segments(repository, plan);
+    return plan;
   }
 
   const replication::ReplicatedLog& log_;
   AdmissionController& admission_;
   SliceCaches& caches_;
+  const TreeBundlePlanner plan_trees_;
   RefListing ref_listing_;
   HistoryPlanner history_planner_;
 };
@@ -238,9 +260,10 @@ class NativeService {
 }  // namespace
 
 void register_native_routes(Router& router, RepositoryRegistry& repositories,
-                            AdmissionController& admission, SliceCaches& caches) {
-  const auto service =
-      std::make_shared<NativeService>(repositories.get_replica(), admission, caches);
+                            AdmissionController& admission, SliceCaches& caches,
+                            TreeBundlePlanner plan_trees) {
+  const auto service = std::make_shared<NativeService>(repositories.get_replica(), admission,
+                                                       caches, std::move(plan_trees));
   const auto add = [&](const char* method, std::string_view endpoint, std::string_view suffix,
                        auto serve) {
     router.add_route({.method = method,
@@ -256,7 +279,6 @@ void register_native_routes(Router& router, RepositoryRegistry& repositories,
   add("GET", wire::kNodesEndpoint, "", &NativeService::serve_nodes);
   add("POST", wire::kHistoryPlanEndpoint, "", &NativeService::serve_history_plan);
   add("GET", wire::kHistorySliceEndpoint, "/{key}", &NativeService::serve_history_slice);
-  add("GET", wire::kTreeDeltasEndpoint, "/{key}", &NativeService::serve_tree_slice);
   add("POST", wire::kTreePlanEndpoint, "", &NativeService::serve_tree_plan);
   add("POST", wire::kObjectsEndpoint, "", &NativeService::serve_objects);
 }

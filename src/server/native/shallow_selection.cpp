@@ -16,23 +16,10 @@ graph::CommitList find_known_commits(const storage::ObjectReader& reader,
       objects.push_back(*ordinal);
     }
   }
-  return get_commit_positions(reader, history, objects);
+  return graph::peel_to_commits(reader, history, objects);
 }
 
 }  // namespace
-
-graph::CommitList get_commit_positions(const storage::ObjectReader& reader,
-                                       graph::HistoryIndex& history,
-                                       std::span<const Ordinal> objects) {
-  std::vector<Ordinal> commits;
-  for (const Ordinal object : objects) {
-    const Ordinal target = history.get_tags().peel(reader, object);
-    if (reader.get_type(target) == git::ObjectType::commit) {
-      commits.push_back(target);
-    }
-  }
-  return history.get_positions(reader, commits);
-}
 
 wire::BoundaryChange limit_selection(const storage::ObjectReader& reader,
                                      graph::HistoryIndex& history,
@@ -40,8 +27,8 @@ wire::BoundaryChange limit_selection(const storage::ObjectReader& reader,
                                      graph::SelectionRequest& selection) {
   const graph::CommitList boundary = find_known_commits(reader, history, request.boundary);
   const graph::ShallowExtension extension{
-      .wants = get_commit_positions(reader, history, selection.wants),
-      .haves = get_commit_positions(reader, history, selection.haves),
+      .wants = graph::peel_to_commits(reader, history, selection.wants),
+      .haves = graph::peel_to_commits(reader, history, selection.haves),
       .client_shallow = {boundary.begin(), boundary.end()},
       .depth = request.depth,
       .bases = find_known_commits(reader, history, request.bases),

@@ -5,11 +5,6 @@
 
 namespace weir::server {
 
-// Returns the commits among `objects` and behind its tags.
-graph::CommitList get_commit_positions(const storage::ObjectReader& reader,
-                                       graph::HistoryIndex& history,
-                                       std::span<const storage::Ordinal> objects);
-
 // Limits `selection`, whose wants and haves are set, as `request` asks. The cost follows the
 // commits that are selected and those that the client has, not the history below them.
 wire::BoundaryChange limit_selection(const storage::ObjectReader& reader,

@@ -1,11 +1,11 @@
 #pragma once
 
+#include "server/diff/tree_cache.h"
 #include "server/native/record_filler.h"
-#include "server/native/trees/tree_cache.h"
 
 namespace weir::server {
 
-// The caches from which tree slices and the pieces of bundles are made. They share one budget.
+// The caches from which the pieces of bundles are made. They share one budget.
 struct SliceCaches {
   // `edge_cache` is null on a voter. The arguments must outlive the caches.
   SliceCaches(uint64_t capacity_bytes, PeerClient& peers, EdgeCache* edge_cache, Metrics& metrics)

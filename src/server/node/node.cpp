@@ -239,8 +239,10 @@ void Node::register_routes() {
   register_probe_routes(router_, readiness_, metrics_);
   register_segment_routes(router_, repositories_, receiver_);
   register_drain_route(router_, replica_, borrowers_);
-  register_upload_pack_routes(router_, {repositories_, admission_, edge_cache_.get()});
-  register_native_routes(router_, repositories_, admission_, slice_caches_);
+  register_upload_pack_routes(router_,
+                              {repositories_, admission_, edge_cache_.get(), slice_caches_.trees});
+  register_native_routes(router_, repositories_, admission_, slice_caches_,
+                         std::bind_front(&BundleService::plan_many_trees, &bundles_));
   bundles_.register_routes(router_);
   register_receive_pack_routes(
       router_, {replica_, repositories_, admission_, peers_, disk_, replicator_, pushes_,

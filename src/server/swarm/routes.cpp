@@ -18,9 +18,8 @@ constexpr size_t kMaxHostBytes = 128;
 constexpr uint64_t kMaxPieceRequestBytes = kMebibyte;
 
 // The endpoints whose responses any holder of a credential may have, and that stay right forever.
-constexpr std::array kPieceEndpoints = {wire::kHistorySliceEndpoint, wire::kTreeDeltasEndpoint,
-                                        wire::kChunksEndpoint, wire::kObjectsEndpoint,
-                                        wire::kBundlePieceEndpoint};
+constexpr std::array kPieceEndpoints = {wire::kHistorySliceEndpoint, wire::kChunksEndpoint,
+                                        wire::kObjectsEndpoint, wire::kBundlePieceEndpoint};
 
 wire::proto::ClaimRequest read_claim(net::Request& request) {
   auto claim = parse_message<wire::proto::ClaimRequest>(request.read_body(kMaxClaimBytes));

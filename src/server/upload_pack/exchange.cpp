@@ -18,10 +18,12 @@ void read_request_end(Source& input) {
 }
 
 Exchange::Exchange(RepositoryPointer repository, AdmissionController& admission,
-                   EdgeCache* edge_cache, net::Response& response, std::string_view content_type)
+                   EdgeCache* edge_cache, TreeCache& trees, net::Response& response,
+                   std::string_view content_type)
     : repository_(std::move(repository)),
       admission_(admission),
       edge_cache_(edge_cache),
+      trees_(trees),
       response_(response),
       content_type_(content_type) {
   AdmissionController::RequestScope::get_outage_wait().set_policy(OutageWait::Policy::from_start);

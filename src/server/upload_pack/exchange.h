@@ -2,6 +2,7 @@
 
 #include "git/pkt_line.h"
 #include "net/exchange.h"
+#include "server/diff/tree_cache.h"
 #include "server/edge/edge_cache.h"
 #include "server/http/admission.h"
 #include "server/repository/repository.h"
@@ -20,10 +21,11 @@ class Exchange {
  public:
   // `edge_cache` is null on a voter.
   Exchange(RepositoryPointer repository, AdmissionController& admission, EdgeCache* edge_cache,
-           net::Response& response, std::string_view content_type);
+           TreeCache& trees, net::Response& response, std::string_view content_type);
 
   Repository& get_repository() const { return *repository_; }
   EdgeCache* get_edge_cache() const { return edge_cache_; }
+  TreeCache& get_tree_cache() const { return trees_; }
 
   // Gives up the current slot and waits for one of `cost_class`, unless it has one. Stock Git
   // cannot retry, so the wait has no deadline.
@@ -66,6 +68,7 @@ class Exchange {
   const RepositoryPointer repository_;
   AdmissionController& admission_;
   EdgeCache* const edge_cache_;
+  TreeCache& trees_;
   net::Response& response_;
   const std::string_view content_type_;
   Sink* output_ = nullptr;  // Null until the response has started.

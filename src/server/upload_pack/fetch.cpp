@@ -4,6 +4,7 @@
 
 #include "graph/delta_bases.h"
 #include "replication/model/refs.h"
+#include "server/diff/tree_selection.h"
 #include "server/repository/catalog_wait.h"
 #include "server/upload_pack/revision.h"
 #include "storage/pack/pack_assembler.h"
@@ -106,29 +107,20 @@ Fetch::Fetch(Exchange& exchange, const FetchRequest& request,
   }
 }
 
-graph::CommitList Fetch::get_commit_positions(std::span<const Ordinal> objects) const {
-  std::vector<Ordinal> commits;
-  for (const Ordinal object : objects) {
-    const Ordinal target = history_.get_tags().peel(reader_, object);
-    if (reader_.get_type(target) == git::ObjectType::commit) {
-      commits.push_back(target);
-    }
-  }
-  return history_.get_positions(reader_, commits);
-}
-
 bool Fetch::is_ready() const {
   if (common_ids_.empty()) {
     return false;
   }
   const graph::CommitGraph& graph = history_.get_graph();
   graph::CommitSet common;
-  for (const graph::CommitPosition position : get_commit_positions(selection_.haves)) {
+  for (const graph::CommitPosition position :
+       graph::peel_to_commits(reader_, history_, selection_.haves)) {
     const auto parents = graph.get_record(position).parents;
     common.insert(position);
     common.insert(parents.begin(), parents.end());
   }
-  return graph::do_all_extend(graph, get_commit_positions(selection_.wants), common);
+  return graph::do_all_extend(graph, graph::peel_to_commits(reader_, history_, selection_.wants),
+                              common);
 }
 
 void Fetch::update_shallow_boundary() {
@@ -138,9 +130,9 @@ void Fetch::update_shallow_boundary() {
   const graph::CommitGraph& graph = history_.get_graph();
   const graph::CommitList client_shallow =
       history_.get_positions(reader_, selection_.shallow_commits);
-  graph::ShallowUpdate update =
-      graph::compute_shallow_update(graph, get_commit_positions(selection_.wants),
-                                    {client_shallow.begin(), client_shallow.end()}, depth_limit_);
+  graph::ShallowUpdate update = graph::compute_shallow_update(
+      graph, graph::peel_to_commits(reader_, history_, selection_.wants),
+      {client_shallow.begin(), client_shallow.end()}, depth_limit_);
   // Positions differ between nodes, and an edge may continue this response from another voter.
   for (auto* positions : {&update.shallow, &update.unshallow}) {
     std::ranges::sort(*positions, {}, [&](graph::CommitPosition position) {
@@ -151,6 +143,9 @@ void Fetch::update_shallow_boundary() {
     const Ordinal commit = graph.get_record(position).commit;
     exchange_.write_bare_line(fmt::format("shallow {}", reader_.get_id(commit)));
     selection_.shallow_commits.push_back(commit);
+  }
+  if (update.shallow.size() == 1) {
+    boundary_commit_ = graph.get_record(update.shallow.front()).commit;
   }
   // Such a commit stays in `shallow_commits`, because the client's haves still end at it.
   for (const graph::CommitPosition position : update.unshallow) {
@@ -171,6 +166,15 @@ bool Fetch::is_clone() const {
   return common_ids_.empty() && std::ranges::any_of(selection_.wants, [&](Ordinal want) {
            return reader_.get_type(want) != git::ObjectType::blob;
          });
+}
+
+storage::ObjectSet Fetch::select_objects() const {
+  const TreeEncoder encoder(exchange_.get_tree_cache(), exchange_.get_repository().get_id(),
+                            reader_);
+  return select_objects_with_cut(
+      encoder, history_, selection_,
+      boundary_commit_ ? find_boundary_move(reader_, history_, *boundary_commit_, selection_)
+                       : std::nullopt);
 }
 
 // An edge can pass a request to a voter only before the response starts, and add_tags() runs later.
@@ -258,7 +262,7 @@ void Fetch::send_pack(size_t band_data_size) {
   if (is_clone()) {
     exchange_.admit(CostClass::bulk);
   }
-  storage::ObjectSet objects = graph::select_objects(reader_, history_, selection_);
+  storage::ObjectSet objects = select_objects();
   if (request_.includes_tags) {
     add_tags(objects);
   }

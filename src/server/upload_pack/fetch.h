@@ -30,9 +30,8 @@ class Fetch {
  private:
   Fetch(Exchange& exchange, const FetchRequest& request, const std::optional<Snapshot>& snapshot);
 
-  // The commits among `objects` and behind its tags.
-  graph::CommitList get_commit_positions(std::span<const storage::Ordinal> objects) const;
   bool is_clone() const;
+  storage::ObjectSet select_objects() const;
   void load_tags_before_response();
   void add_tags(storage::ObjectSet& objects);
   void write_pack(const storage::ObjectSet& objects, Sink& output) const;
@@ -43,6 +42,8 @@ class Fetch {
   const storage::ObjectReader reader_;
   graph::SelectionRequest selection_;
   graph::DepthLimit depth_limit_;
+  // Set if the pack has exactly one commit that becomes shallow.
+  std::optional<storage::Ordinal> boundary_commit_;
   std::vector<git::ObjectId> common_ids_;
   std::optional<RefSnapshot> tag_refs_;  // For add_tags(), if they were read before the response.
 };

@@ -52,7 +52,7 @@ void register_upload_pack_routes(Router& router, const UploadPackRouteParts& par
   router.add_route({"GET", "/{repository}.git/info/refs", Access::read,
                     [parts](net::Request& request, net::Response& response) {
                       Exchange exchange(parts.repositories.get_repository(request), parts.admission,
-                                        parts.edge_cache, response,
+                                        parts.edge_cache, parts.trees, response,
                                         "application/x-git-upload-pack-advertisement");
                       advertise(exchange, request);
                     },
@@ -60,7 +60,7 @@ void register_upload_pack_routes(Router& router, const UploadPackRouteParts& par
   router.add_route({"POST", "/{repository}.git/git-upload-pack", Access::read,
                     [parts](net::Request& request, net::Response& response) {
                       Exchange exchange(parts.repositories.get_repository(request), parts.admission,
-                                        parts.edge_cache, response,
+                                        parts.edge_cache, parts.trees, response,
                                         "application/x-git-upload-pack-result");
                       serve_request(exchange, request);
                     }});

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "server/diff/tree_cache.h"
 #include "server/edge/edge_cache.h"
 #include "server/http/admission.h"
 #include "server/http/router.h"
@@ -12,6 +13,7 @@ struct UploadPackRouteParts {
   RepositoryRegistry& repositories;
   AdmissionController& admission;
   EdgeCache* edge_cache;  // Null on a voter.
+  TreeCache& trees;
 };
 
 // Adds Git's smart HTTP fetch service, in versions 0 and 2 (docs/users/git-compatibility.md).

@@ -25,7 +25,7 @@ def revoke_token_in_partition(injector: FaultInjector) -> None:
 
     def use_token(machine: Machine) -> Outcome:
         holder = LightClient(context, name, token)
-        return _fetch_commit(holder, context.first_commit_id, machine.url)
+        return fetch_commit(holder, context.first_commit_id, machine.url)
 
     for machine in isolated:
         cluster.wait_until(lambda: use_token(machine) == Outcome.OK, "the token is accepted")
@@ -67,15 +67,15 @@ def pin_deleted_branch(injector: FaultInjector) -> None:
         """The checker judges the pinned commit's outcome."""
         pinner.renew_pin_and_fetch(pinned_id)
         node = pusher.choose_node()
-        if _fetch_commit(pusher, unpinned_id, node) != Outcome.EXPIRED:
+        if fetch_commit(pusher, unpinned_id, node) != Outcome.EXPIRED:
             return False
-        return _fetch_commit(pusher, pinned_id, node) in (Outcome.OK, Outcome.EXPIRED)
+        return fetch_commit(pusher, pinned_id, node) in (Outcome.OK, Outcome.EXPIRED)
 
     cluster.wait_until(is_collection_observed, "the unpinned commit has expired")
     pinner.remove_clone()
 
 
-def _fetch_commit(client: LightClient, commit_id: str, node: str) -> Outcome:
+def fetch_commit(client: LightClient, commit_id: str, node: str) -> Outcome:
     with client.record(Kind.FETCH, node=node, root_id=commit_id) as event:
         client.get_connection(node).fetch_pack(commit_id, False)
     return event.outcome

@@ -1,6 +1,7 @@
 """The faults. Each starts on a healthy cluster, and stays within what the guarantees tolerate."""
 
 from fault.injector import (
+    bundle_faults,
     client_faults,
     clock_faults,
     compound_faults,
@@ -44,6 +45,10 @@ OPTIONAL_FAULTS: dict[str, Fault] = {
     "stopped-edge": edge_faults.make_returning_edge(Machine.kill, Machine.start),
     "paused-edge": edge_faults.make_returning_edge(Machine.pause, Machine.resume),
     "overload-pause": overload.overload_and_pause,
+    "builder-death": bundle_faults.kill_builder,
+    "damaged-pieces": bundle_faults.damage_pieces,
+    "compacted-bundles": bundle_faults.compact_under_bundles,
+    "expired-bundles": bundle_faults.expire_bundles,
 }
 FAULTS: dict[str, Fault] = {
     "kill": process_faults.apply_to_minority(Machine.kill, Machine.start),

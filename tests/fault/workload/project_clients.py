@@ -22,7 +22,7 @@ _MAX_KNOWN_VALUES = 30
 _CLONE_FILTERS = ["blob:none", "blob:none", "blob:limit=2k"]
 
 
-def _make_trees(blob_ids: Mapping[str, str]) -> list[GitObject]:
+def make_trees(blob_ids: Mapping[str, str]) -> list[GitObject]:
     """Returns the trees for the paths in `blob_ids`, with the root first."""
     subtrees: list[GitObject] = []
     content = b""
@@ -30,7 +30,7 @@ def _make_trees(blob_ids: Mapping[str, str]) -> list[GitObject]:
         if name in blob_ids:
             content += f"100644 {name}\0".encode() + bytes.fromhex(blob_ids[name])
         else:
-            trees = _make_trees({path.partition("/")[2]: blob_ids[path] for path in group})
+            trees = make_trees({path.partition("/")[2]: blob_ids[path] for path in group})
             content += f"40000 {name}\0".encode() + bytes.fromhex(trees[0].id)
             subtrees += trees
     return [GitObject("tree", content), *subtrees]
@@ -64,7 +64,7 @@ class ProjectPushingClient(LightClient):
         blobs = {path: GitObject("blob", (self._prefixes[path] + line).encode()) for path in paths}
         blobs["data"] = GitObject("blob", self.context.make_content(self.random, is_large=False))
         self._blob_ids |= {path: blob.id for path, blob in blobs.items()}
-        trees = _make_trees(self._blob_ids)
+        trees = make_trees(self._blob_ids)
         commit = make_commit(trees[0], None if is_forced else old_id)
         self._commit_id = commit.id
         self.context.blob_ids[commit.id] = self._blob_ids["data"]

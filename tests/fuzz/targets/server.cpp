@@ -17,10 +17,9 @@
 #include "server/auth/sign_in/claim_check.h"
 #include "server/auth/sign_in/signed_token.h"
 #include "server/bundles/piece_key.h"
+#include "server/diff/slice_key.h"
 #include "server/http/credentials.h"
-#include "server/native/checkout/slice_key.h"
 #include "server/native/history_plan.h"
-#include "server/native/trees/tree_slice_key.h"
 #include "server/node/config.h"
 #include "server/push/receive_pack_request.h"
 #include "server/upload_pack/fetch_request.h"
@@ -179,10 +178,7 @@ std::vector<FuzzTarget> list_server_targets() {
       {"bundle-piece-key",
        std::bind_front(PieceKey::decode, kAlgorithm),
        {PieceKey{SliceKey{.parts = {{trees, 0, 1}}}}.encode(),
-        wire::encode_single_blob_key({id, id})}},
-      {"tree-delta-key",
-       std::bind_front(TreeSliceKey::decode, kAlgorithm),
-       {TreeSliceKey{.parts = {{trees, 0, 1}}}.encode()}},
+        wire::encode_single_blob_key({id, id}), TreePieceKey{{{trees, 0, 1}}}.encode()}},
       {"history-key", decode_history_key, {Bytes(storage::SegmentId::kSize, 'a') + "\1\2\3"}},
       {"node-config", std::bind_front(parse_node_config, "node.toml"), {Bytes(kConfig)}},
       {"range-request", select_range, {"bytes=5-20\0W/\"b\", \"c\""s}},

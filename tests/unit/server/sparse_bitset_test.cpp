@@ -1,4 +1,4 @@
-#include "server/native/trees/sparse_bitset.h"
+#include "server/diff/sparse_bitset.h"
 
 #include <gtest/gtest.h>
 

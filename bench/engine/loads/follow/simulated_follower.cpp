@@ -1,5 +1,6 @@
 #include "bench/engine/loads/follow/simulated_follower.h"
 
+#include "client/fetch/bundled_trees.h"
 #include "client/fetch/history_slices.h"
 #include "client/following/followed_blobs.h"
 #include "client/following/history_cache.h"
@@ -27,26 +28,30 @@ void SimulatedFollower::run_round() {
 }
 
 void SimulatedFollower::fetch_history(const git::ObjectId& tip) {
-  wire::HistoryRequest request{.algorithm = source_.get_algorithm(),
-                               .wants = {tip},
-                               .haves = {tips_.begin(), tips_.end()},
-                               .allows_tree_deltas = true};
+  wire::HistoryRequest request{
+      .algorithm = source_.get_algorithm(), .wants = {tip}, .haves = {tips_.begin(), tips_.end()}};
   request.haves.push_back(head_);
-  const wire::HistoryPlan plan = client::request_history_plan(remote_, request);
+  client::FetchContext context{remote_.for_transfer(/*is_small=*/true)};
+  const wire::HistoryPlan plan = client::request_history_plan(
+      remote_, request, {.max_inlined_tree_bytes = client::choose_inlined_tree_bytes(context)});
   const auto read_tree = [&](const git::ObjectId& id) {
     return source_.get_objects().try_read(id);
   };
   const uint64_t byte_count = client::estimate_bytes(plan);
-  client::FetchContext context{remote_.for_transfer(/*is_small=*/true)};
   bool has_tip = false;
   Bytes buffer;
   for (const wire::HistorySlice& slice : plan.slices) {
     client::download_history_slice(
         context, slice, plan.slices.size() > 1, byte_count, buffer, [&](ByteView data) {
           client::resolve_history_slice(
-              request.algorithm, slice, data, read_tree,
+              request.algorithm, slice, data,
               [&](const git::ResolvedObject& object) { has_tip |= object.id == tip; });
         });
+  }
+  if (!plan.tree_bundles.empty()) {
+    const auto bundles = wire::BundlePlan::decode(plan.tree_bundles);
+    const client::BundledTrees verified_trees(
+        bundles, client::download_tree_pieces(context, bundles, 1), read_tree, 1);
   }
   if (!has_tip) {
     throw Error(ErrorCode::corruption, "the history of {} lacks that commit", tip);

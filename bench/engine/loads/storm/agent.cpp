@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "bench/engine/clients/smart_http.h"
+#include "client/fetch/bundled_trees.h"
 #include "client/fetch/history_slices.h"
 #include "git/tree.h"
 #include "git/tree_diff.h"
@@ -84,17 +85,35 @@ void Agent::fetch_history(client::Remote& remote) const {
                                .haves = haves_,
                                .filter = scenario_.options.filter};
   const bool has_all_trees = request.filter == "blob:none";
-  request.allows_tree_deltas = has_all_trees;
   if (scenario_.options.is_shallow) {
     request.shallow = {.boundary = haves_, .depth = 1, .prefers_connection = !haves_.empty()};
   }
-  fetch_slices(remote, client::request_history_plan(remote, request));
-  if (!has_all_trees) {
-    const Bytes body = request_->checkout->encode();
-    fetch_slices(remote, remote.download_message<wire::HistoryPlan>(
-                             {.endpoint = std::string(wire::kTreePlanEndpoint),
-                              .body = body,
-                              .headers = {{wire::kTreeEditsHeader, "1"}}}));
+  client::FetchContext context{remote};
+  const uint64_t inlined_bytes = client::choose_inlined_tree_bytes(context);
+  const wire::HistoryPlan plan = client::request_history_plan(
+      remote, request,
+      {.max_inlined_tree_bytes = has_all_trees ? std::optional(inlined_bytes) : std::nullopt});
+  fetch_slices(remote, plan);
+  if (!plan.tree_bundles.empty()) {
+    fetch_trees(context, wire::BundlePlan::decode(plan.tree_bundles));
+  } else if (!has_all_trees) {
+    const wire::CheckoutRequest& checkout = request_->checkout.value();
+    const Bytes body = wire::BundleRequest{.checkout = checkout,
+                                           .base_commit = checkout.base_tree ? request_->base_commit
+                                                                             : std::nullopt,
+                                           .target_commit = scenario_.target,
+                                           .max_inlined_bytes = inlined_bytes,
+                                           .selects_trees = true}
+                           .encode();
+    fetch_trees(context, remote.download_message<wire::BundlePlan>(
+                             {.endpoint = std::string(wire::kBundlePlanEndpoint), .body = body}));
+  }
+}
+
+void Agent::fetch_trees(client::FetchContext& context, const wire::BundlePlan& plan) const {
+  for (client::TreePiece& piece :
+       client::download_tree_pieces(context, plan, get_thread_count(scenario_.options))) {
+    scenario_.slices.add_tree_edits(std::move(piece.edits));
   }
 }
 

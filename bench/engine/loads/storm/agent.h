@@ -7,6 +7,7 @@
 #include "bench/engine/loads/storm/storm.h"
 #include "bench/engine/target/source_repository.h"
 #include "client/fetch/blob_fetch.h"
+#include "wire/bundles.h"
 
 namespace weir::bench {
 
@@ -52,6 +53,7 @@ class Agent {
   SyncResult sync_with_git_protocol() const;
   void fetch_history(client::Remote& remote) const;
   void fetch_slices(client::Remote& remote, const wire::HistoryPlan& plan) const;
+  void fetch_trees(client::FetchContext& context, const wire::BundlePlan& plan) const;
 
   const Scenario& scenario_;
   std::string url_;

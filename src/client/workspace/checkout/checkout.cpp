@@ -572,7 +572,8 @@ CheckoutResult write_first_tree(LocalRepository& repository, ObjectFetcher& fetc
   CheckoutIntent intent{
       .old_head = repository.read_head(),
       .new_head = target,
-      .sparse = resolve_sparse_state(repository, fetcher, tree, std::nullopt, selection)};
+      .sparse = resolve_sparse_state(repository, fetcher, {target.commit.value(), tree},
+                                     std::nullopt, selection)};
   intent.changes_sparse_state = intent.sparse != SparseState();
   return Checkout(repository, fetcher, std::move(intent), tree, {}, flush_mode)
       .run_without_intent();

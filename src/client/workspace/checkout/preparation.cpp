@@ -97,7 +97,8 @@ PreparedCheckout prepare_checkout(LocalRepository& repository, ObjectFetcher& fe
   Bytes sparse_settings = read_sparse_settings(repository.get_directory());
   const std::optional<SparseState> current = read_sparse_state(repository);
   const git::ObjectId tree = read_commit_tree(repository, fetcher, *target.head.commit);
-  intent.sparse = resolve_sparse_state(repository, fetcher, tree, current, selection);
+  intent.sparse =
+      resolve_sparse_state(repository, fetcher, {*target.head.commit, tree}, current, selection);
   intent.changes_sparse_state = intent.sparse != current;
   if (!is_forced && intent.old_head.commit && !repository.get_config().list("submodule.").empty()) {
     check_no_submodule_replaced(repository, fetcher,

@@ -1,17 +1,17 @@
 #pragma once
 
-#include "client/fetch/object_fetcher.h"
+#include "client/fetch/tree_fetch.h"
 #include "client/workspace/sparse/selection.h"
 
 namespace weir::client {
 
-// Returns the sparse state for a checkout of `tree`, from `selection` or else from `current`.
+// Returns the sparse state for a checkout of `target`, from `selection` or else from `current`.
 //
-// A directory that `tree` lacks is a warning. A new selection must match at least one directory,
+// A directory that `target` lacks is a warning. A new selection must match at least one directory,
 // and its profiles must exist. The current one only draws warnings, so that a sync can reach a
 // commit from before a directory or a profile was added.
 SparseState resolve_sparse_state(LocalRepository& repository, ObjectFetcher& fetcher,
-                                 const git::ObjectId& tree,
+                                 const CommitTree& target,
                                  const std::optional<SparseState>& current,
                                  const std::optional<Selection>& selection);
 

@@ -1,8 +1,7 @@
 // Two passes. The first collects the trees that the client has: the bases, and the content of
-// removed directories, which may have moved. The second emits every other tree once, because a
-// client stores a slice in a pack, which must not repeat an object.
+// removed directories, which may have moved. The second emits every other tree once.
 
-#include "server/native/trees/tree_planner.h"
+#include "server/diff/tree_cutter.h"
 
 #include <absl/container/flat_hash_set.h>
 #include <tbb/parallel_for.h>
@@ -11,8 +10,8 @@
 #include <deque>
 
 #include "git/tree.h"
-#include "server/native/trees/sparse_bitset.h"
-#include "server/native/trees/tree_slice_key.h"
+#include "server/diff/sparse_bitset.h"
+#include "server/diff/tree_piece_key.h"
 #include "util/path_text.h"
 
 namespace weir::server {
@@ -22,8 +21,8 @@ using storage::Ordinal;
 using SubtreePointer = std::shared_ptr<const EncodedSubtree>;
 
 constexpr uint64_t kMaxVisitedDirectoryCount = 10'000'000;
-// A client hashes and stores a slice on one core.
-constexpr uint64_t kSliceContentBytes = 4 * kMebibyte;
+// A client builds the trees of a piece on one core.
+constexpr uint64_t kPieceContentBytes = 4 * kMebibyte;
 constexpr size_t kMinParallelMissCount = 16;
 
 struct SelectedDirectory {
@@ -31,21 +30,20 @@ struct SelectedDirectory {
   std::optional<std::string> partial_path;  // Unset if everything below it is selected.
 };
 
-class TreeSlicePlanner {
+class TreeCutter {
  public:
-  TreeSlicePlanner(const TreeEncoder& encoder, wire::SliceKind kind,
-                   const git::SparseProfile& profile)
-      : encoder_(encoder), kind_(kind), profile_(profile) {}
+  TreeCutter(const TreeEncoder& encoder, const git::SparseProfile& profile)
+      : encoder_(encoder), profile_(profile) {}
 
-  TreeSlicePlan create_plan(TreeOrdinals roots) {
+  TreeCut cut(TreeOrdinals roots) {
     const SelectedDirectory root{
         roots, profile_.is_full() ? std::nullopt : std::optional<std::string>("")};
     collect_client_trees(root);
     for (pending_.push_back(root); !pending_.empty(); pending_.pop_front()) {
       add_directory(pending_.front());
     }
-    finish_slice();
-    return std::move(plan_);
+    finish_piece();
+    return std::move(cut_);
   }
 
  private:
@@ -160,7 +158,7 @@ class TreeSlicePlanner {
     const TreePair ids{encoder_.get_id(directory.trees.base),
                        encoder_.get_id(directory.trees.target)};
     if (is_new) {
-      add_item(ids, 0, {&directory.trees, 1}, tree->encoding.bytes.size(), tree->content_bytes);
+      add_item(ids, 0, {&directory.trees, 1}, get_alone_size(*tree), tree->content_bytes);
     }
     std::vector<size_t> unselected_indexes;
     for (size_t index = 0; index < tree->children.size(); ++index) {
@@ -182,10 +180,16 @@ class TreeSlicePlanner {
       const TreeOrdinals trees = tree->children[index].trees;
       if (covered_trees_.insert(trees.target)) {
         const auto child = encoder_.get_tree(trees);
-        add_item(ids, tree->children.size() + index + 1, {&trees, 1}, child->encoding.bytes.size(),
+        add_item(ids, tree->children.size() + index + 1, {&trees, 1}, get_alone_size(*child),
                  child->content_bytes);
       }
     }
+  }
+
+  // The size of TreeEncoder::encode_alone().
+  uint64_t get_alone_size(const EncodedTree& tree) const {
+    return 2 * git::get_hash_size(encoder_.get_reader().get_algorithm()) +
+           tree.encoding.bytes.size();
   }
 
   // Returns false, and changes nothing, if `subtree` must be sent in parts.
@@ -201,65 +205,53 @@ class TreeSlicePlanner {
   }
 
   void add_item(const TreePair& ids, uint64_t item, std::span<const TreeOrdinals> pairs,
-                uint64_t entry_bytes, uint64_t content_bytes) {
+                uint64_t edit_bytes, uint64_t content_bytes) {
     std::vector<SlicePart>& parts = key_.parts;
     if (parts.empty() || parts.back().trees != ids || parts.back().end != item) {
       if (parts.size() == SliceKey::kMaxPartCount) {
-        finish_slice();
+        finish_piece();
       }
       parts.push_back({.trees = ids, .begin = item});
     }
     parts.back().end = item + 1;
-    std::ranges::transform(pairs, std::back_inserter(plan_.trees), &TreeOrdinals::target);
-    slice_.object_count += pairs.size();
-    slice_.estimated_bytes += entry_bytes;
-    slice_content_bytes_ += content_bytes;
-    if (slice_content_bytes_ >= kSliceContentBytes) {
-      finish_slice();
+    std::ranges::transform(pairs, std::back_inserter(cut_.trees), &TreeOrdinals::target);
+    piece_.tree_count += pairs.size();
+    piece_.edit_bytes += edit_bytes;
+    piece_.content_bytes += content_bytes;
+    if (piece_.content_bytes >= kPieceContentBytes) {
+      finish_piece();
     }
   }
 
-  void finish_slice() {
+  void finish_piece() {
     if (!key_.parts.empty()) {
-      key_.has_edits = encoder_.uses_edits();
-      slice_.key = std::exchange(key_, {}).encode();
-      slice_.kind = kind_;
-      plan_.slices.push_back(std::exchange(slice_, {}));
-      slice_content_bytes_ = 0;
+      piece_.key = std::exchange(key_, {}).encode();
+      cut_.pieces.push_back(std::exchange(piece_, {}));
     }
   }
 
-  const TreeEncoder encoder_;
-  const wire::SliceKind kind_;
+  const TreeEncoder& encoder_;
   const git::SparseProfile& profile_;
   uint64_t visited_count_ = 0;
-  SparseBitset covered_trees_;  // The client has them, or a slice does.
+  SparseBitset covered_trees_;  // The client has them, or a piece does.
   std::deque<SelectedDirectory> pending_;
-  TreeSlicePlan plan_;
+  TreeCut cut_;
 
-  // The slice in progress.
-  TreeSliceKey key_;
-  wire::HistorySlice slice_;
-  uint64_t slice_content_bytes_ = 0;
+  // The piece in progress.
+  TreePieceKey key_;
+  wire::BundlePiece piece_;
 };
 
 }  // namespace
 
-TreeSlicePlan plan_tree_slices(const TreeEncoder& encoder, TreeOrdinals roots,
-                               const git::SparseProfile& profile) {
+std::shared_ptr<const TreeCut> cut_trees(const TreeEncoder& encoder, TreeOrdinals roots,
+                                         const git::SparseProfile& profile) {
   if (roots.target == kNoTree || roots.target == roots.base) {
-    return {};
+    return std::make_shared<const TreeCut>();
   }
-  // A client stores a slice of kind history as it arrives, so a clone's trees stay compressed.
-  const bool is_clone = roots.base == kNoTree;
-  const TreeEncoder used_encoder = is_clone ? encoder.without_edits() : encoder;
-  const wire::SliceKind thin_kind =
-      encoder.uses_edits() ? wire::SliceKind::tree_edits : wire::SliceKind::tree_deltas;
-  const auto create_plan = [&] {
-    return TreeSlicePlanner(used_encoder, is_clone ? wire::SliceKind::history : thin_kind, profile)
-        .create_plan(roots);
-  };
-  return profile.is_full() ? *used_encoder.get_plan(roots, create_plan) : create_plan();
+  const auto create_cut = [&] { return TreeCutter(encoder, profile).cut(roots); };
+  return profile.is_full() ? encoder.get_cut(roots, create_cut)
+                           : std::make_shared<const TreeCut>(create_cut());
 }
 
 }  // namespace weir::server

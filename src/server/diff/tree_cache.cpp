@@ -1,11 +1,8 @@
-#include "server/native/trees/tree_cache.h"
+#include "server/diff/tree_cache.h"
 
 #include <algorithm>
 
-#include "git/delta.h"
-#include "git/pack_format.h"
 #include "git/tree_diff.h"
-#include "storage/pack/pack_assembler.h"
 
 namespace weir::server {
 namespace {
@@ -14,22 +11,8 @@ namespace {
 // each base commit would then add more bytes to the cache.
 constexpr size_t kMaxSubtreeTreeCount = 128;
 constexpr uint64_t kMaxSubtreeContentBytes = kMebibyte;
-// A plan has 4 bytes for each tree, and so is under a hundredth of the size of its subtrees.
-constexpr uint64_t kPlanShareDivisor = 16;
-
-// A delta of a tree is mostly object ids, which do not compress.
-Bytes encode_pack_entry(const storage::ObjectReader& reader, TreeOrdinals trees,
-                        ByteView base_content, ByteView content) {
-  const std::optional<Bytes> delta =
-      trees.base == kNoTree ? std::nullopt
-                            : git::encode_delta(base_content, content, content.size() * 3 / 4);
-  if (!delta) {
-    return storage::encode_whole_entry(reader, trees.target);
-  }
-  Bytes entry;
-  git::append_ref_delta_entry(entry, reader.get_id(trees.base), *delta, git::kNoCompression);
-  return entry;
-}
+// A cut has 4 bytes for each tree, and so is under a hundredth of the size of its subtrees.
+constexpr uint64_t kCutShareDivisor = 16;
 
 }  // namespace
 
@@ -46,13 +29,13 @@ storage::Ordinal get_tree_ordinal(const storage::ObjectReader& reader, const git
 }
 
 TreeCache::TreeCache(uint64_t capacity_bytes, Metrics& metrics)
-    : trees(capacity_bytes / 2 - capacity_bytes / kPlanShareDivisor),
+    : trees(capacity_bytes / 2 - capacity_bytes / kCutShareDivisor),
       subtrees(capacity_bytes / 2),
-      plans(capacity_bytes / kPlanShareDivisor, /*shard_count=*/1),
+      cuts(capacity_bytes / kCutShareDivisor, /*shard_count=*/1),
       encoded_count(metrics.add_counter("weir_native_trees_encoded_total",
-                                        "Trees that were read and encoded for tree slices.")),
-      plan_count(metrics.add_counter("weir_native_tree_plans_total",
-                                     "Plans of all directories that were not in the cache.")) {}
+                                        "Trees that were read and encoded as edits.")),
+      cut_count(metrics.add_counter("weir_native_tree_plans_total",
+                                    "Cuts of all directories that were not in the cache.")) {}
 
 git::ObjectId TreeEncoder::get_id(storage::Ordinal tree) const {
   return tree == kNoTree ? git::ObjectId(reader_.get_algorithm()) : reader_.get_id(tree);
@@ -98,25 +81,21 @@ std::shared_ptr<const EncodedSubtree> TreeEncoder::get_subtree(TreeOrdinals tree
   return cached ? cached : cache_.subtree_builds.run(make_key(trees), build_subtree);
 }
 
-std::shared_ptr<const TreeSlicePlan> TreeEncoder::get_plan(
-    TreeOrdinals roots, absl::FunctionRef<TreeSlicePlan()> create_plan) const {
-  return cache_.plan_builds.run(make_key(roots), [&] {
-    std::shared_ptr<const TreeSlicePlan> plan = cache_.plans.find(make_key(roots));
-    if (!plan) {
-      plan = std::make_shared<const TreeSlicePlan>(create_plan());
-      cache_.plan_count.Increment();
-      uint64_t cost_bytes = plan->trees.capacity() * sizeof(storage::Ordinal);
-      for (const wire::HistorySlice& slice : plan->slices) {
-        cost_bytes += sizeof(slice) + slice.key.size();
+std::shared_ptr<const TreeCut> TreeEncoder::get_cut(TreeOrdinals roots,
+                                                    absl::FunctionRef<TreeCut()> create_cut) const {
+  return cache_.cut_builds.run(make_key(roots), [&] {
+    std::shared_ptr<const TreeCut> cut = cache_.cuts.find(make_key(roots));
+    if (!cut) {
+      cut = std::make_shared<const TreeCut>(create_cut());
+      cache_.cut_count.Increment();
+      uint64_t cost_bytes = cut->trees.capacity() * sizeof(storage::Ordinal);
+      for (const wire::BundlePiece& piece : cut->pieces) {
+        cost_bytes += sizeof(piece) + piece.key.size();
       }
-      cache_.plans.insert(make_key(roots), plan, cost_bytes);
+      cache_.cuts.insert(make_key(roots), cut, cost_bytes);
     }
-    return plan;
+    return cut;
   });
-}
-
-Bytes TreeEncoder::encode_header() const {
-  return uses_edits_ ? wire::encode_tree_edits_header(reader_.get_algorithm()) : Bytes();
 }
 
 Bytes TreeEncoder::encode_alone(TreeOrdinals trees) const {
@@ -124,7 +103,7 @@ Bytes TreeEncoder::encode_alone(TreeOrdinals trees) const {
 }
 
 Bytes TreeEncoder::encode_ids(TreeOrdinals trees) const {
-  return uses_edits_ ? wire::encode_tree_ids(get_id(trees.base), get_id(trees.target)) : Bytes();
+  return wire::encode_tree_ids(get_id(trees.base), get_id(trees.target));
 }
 
 EncodedTree TreeEncoder::build_tree(TreeOrdinals trees) const {
@@ -145,17 +124,13 @@ EncodedTree TreeEncoder::build_tree(TreeOrdinals trees) const {
                              tree.removed.push_back(child.base);
                            }
                          });
-  if (uses_edits_) {
-    tree.encoding = wire::compute_tree_edits(reader_.get_algorithm(), base_content, *content);
-    tree.can_nest_children = std::ranges::equal(
-        tree.encoding.subtrees, tree.children,
-        [&](const wire::TreeEdits::Subtree& subtree, const EncodedTree::Child& child) {
-          return subtree.base_id == get_id(child.trees.base) &&
-                 subtree.id == get_id(child.trees.target);
-        });
-  } else {
-    tree.encoding.bytes = encode_pack_entry(reader_, trees, base_content, *content);
-  }
+  tree.encoding = wire::compute_tree_edits(reader_.get_algorithm(), base_content, *content);
+  tree.can_nest_children = std::ranges::equal(
+      tree.encoding.subtrees, tree.children,
+      [&](const wire::TreeEdits::Subtree& subtree, const EncodedTree::Child& child) {
+        return subtree.base_id == get_id(child.trees.base) &&
+               subtree.id == get_id(child.trees.target);
+      });
   tree.encoding.bytes.shrink_to_fit();
   return tree;
 }
@@ -175,14 +150,7 @@ bool TreeEncoder::try_append(TreeOrdinals trees, EncodedSubtree& subtree) const 
   const auto append_child = [&](size_t index) {
     is_complete = is_complete && try_append(tree->children[index].trees, subtree);
   };
-  if (uses_edits_) {
-    wire::append_nested_edits(subtree.encoding, tree->encoding, append_child);
-  } else {
-    subtree.encoding += tree->encoding.bytes;
-    for (size_t index = 0; index < tree->children.size(); ++index) {
-      append_child(index);
-    }
-  }
+  wire::append_nested_edits(subtree.encoding, tree->encoding, append_child);
   return is_complete;
 }
 

@@ -1,4 +1,4 @@
-#include "server/native/checkout/slice_key.h"
+#include "server/diff/slice_key.h"
 
 #include "wire/protocol.h"
 

@@ -13,7 +13,7 @@
 #include "storage/object_reader.h"
 #include "util/lru_cache.h"
 #include "util/single_flight.h"
-#include "wire/history.h"
+#include "wire/bundles.h"
 #include "wire/tree_edits.h"
 
 namespace weir::server {
@@ -38,7 +38,6 @@ struct EncodedTree {
     TreeOrdinals trees;
   };
 
-  // Its bytes are a Git pack entry unless the encoder uses edits.
   wire::TreeEdits encoding;
   // False if a non-canonical mode makes `encoding.subtrees` differ from `children`.
   bool can_nest_children = true;
@@ -49,7 +48,7 @@ struct EncodedTree {
 
 // A tree and all changed trees below it, if they are few and distinct. Otherwise it is empty.
 struct EncodedSubtree {
-  Bytes encoding;  // As it appears in a slice.
+  Bytes encoding;  // As it appears in a piece.
   uint64_t content_bytes = 0;
   std::vector<TreeOrdinals> trees;
   std::vector<storage::Ordinal> removed;
@@ -57,41 +56,38 @@ struct EncodedSubtree {
   bool is_split() const { return trees.empty(); }
 };
 
-struct TreeSlicePlan {
-  // Thin if there is a base, and otherwise of kind history.
-  std::vector<wire::HistorySlice> slices;
-  // What the slices hold. No tree repeats, or is the base of another.
+// The trees of one bundle.
+struct TreeCut {
+  std::vector<wire::BundlePiece> pieces;
+  // What the pieces hold. No tree repeats, or is the base of another.
   std::vector<storage::Ordinal> trees;
 };
 
 // Shared by all requests, which use it through a TreeEncoder.
 struct TreeCache {
-  using Key = std::tuple<replication::RepositoryId, bool, storage::Ordinal, storage::Ordinal>;
+  using Key = std::tuple<replication::RepositoryId, storage::Ordinal, storage::Ordinal>;
 
   TreeCache(uint64_t capacity_bytes, Metrics& metrics);
 
   LruCache<Key, EncodedTree> trees;
   LruCache<Key, EncodedSubtree> subtrees;
   SingleFlight<Key, std::shared_ptr<const EncodedSubtree>> subtree_builds;
-  LruCache<Key, TreeSlicePlan> plans;
-  SingleFlight<Key, std::shared_ptr<const TreeSlicePlan>> plan_builds;
+  LruCache<Key, TreeCut> cuts;
+  SingleFlight<Key, std::shared_ptr<const TreeCut>> cut_builds;
   prometheus::Counter& encoded_count;
-  prometheus::Counter& plan_count;
+  prometheus::Counter& cut_count;
 };
 
-// Encodes trees as edits or as Git pack entries. A cached value proves nothing about its trees, so
+// Encodes trees as edits. A cached value proves nothing about its trees, so
 // the caller checks that the roots of its walk are present. Thread-safe.
 class TreeEncoder {
  public:
   // `reader` reads `repository`. It and `cache` must outlive the encoder.
   TreeEncoder(TreeCache& cache, replication::RepositoryId repository,
-              const storage::ObjectReader& reader, bool uses_edits)
-      : cache_(cache), repository_(repository), reader_(reader), uses_edits_(uses_edits) {}
+              const storage::ObjectReader& reader)
+      : cache_(cache), repository_(repository), reader_(reader) {}
 
   const storage::ObjectReader& get_reader() const { return reader_; }
-  bool uses_edits() const { return uses_edits_; }
-  // Returns an encoder that makes Git pack entries.
-  TreeEncoder without_edits() const { return {cache_, repository_, reader_, false}; }
   // Returns a zero id for kNoTree.
   git::ObjectId get_id(storage::Ordinal tree) const;
 
@@ -100,19 +96,17 @@ class TreeEncoder {
   std::shared_ptr<const EncodedSubtree> get_subtree(TreeOrdinals trees) const;
   // Returns null on a miss.
   std::shared_ptr<const EncodedSubtree> find_subtree(TreeOrdinals trees) const;
-  // Returns the cached plan of all directories below `roots`, or caches that of `create_plan`.
+  // Returns the cached cut of all directories below `roots`, or caches that of `create_cut`.
   // Concurrent misses share one computation, so the caller must not be a oneTBB task.
-  std::shared_ptr<const TreeSlicePlan> get_plan(
-      TreeOrdinals roots, absl::FunctionRef<TreeSlicePlan()> create_plan) const;
+  std::shared_ptr<const TreeCut> get_cut(TreeOrdinals roots,
+                                         absl::FunctionRef<TreeCut()> create_cut) const;
 
-  // The bytes at the start of a slice.
-  Bytes encode_header() const;
-  // The target without its subtrees, as it appears in a slice.
+  // The target without its subtrees, as it appears in a piece.
   Bytes encode_alone(TreeOrdinals trees) const;
 
  private:
   TreeCache::Key make_key(TreeOrdinals trees) const {
-    return {repository_, uses_edits_, trees.base, trees.target};
+    return {repository_, trees.base, trees.target};
   }
   Bytes encode_ids(TreeOrdinals trees) const;
   EncodedTree build_tree(TreeOrdinals trees) const;
@@ -121,7 +115,6 @@ class TreeEncoder {
   TreeCache& cache_;
   const replication::RepositoryId repository_;
   const storage::ObjectReader& reader_;
-  const bool uses_edits_;
 };
 
 }  // namespace weir::server

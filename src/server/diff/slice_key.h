@@ -1,6 +1,6 @@
 #pragma once
 
-#include "server/native/checkout/tree_differ.h"
+#include "server/diff/tree_differ.h"
 
 namespace weir::server {
 

@@ -1,4 +1,4 @@
-#include "server/native/checkout/tree_differ.h"
+#include "server/diff/tree_differ.h"
 
 #include "git/tree_diff.h"
 #include "util/error.h"

@@ -1,10 +1,10 @@
-// Cuts the trees that differ between two root trees into slices. With a warm cache a plan takes one
-// lookup for each EncodedSubtree, and reads no object. A plan of all directories is itself cached.
+// Cuts the trees that differ between two root trees into pieces. With a warm cache a cut takes one
+// lookup for each EncodedSubtree, and reads no object. A cut of all directories is itself cached.
 
 #pragma once
 
 #include "git/sparse_profile.h"
-#include "server/native/trees/tree_cache.h"
+#include "server/diff/tree_cache.h"
 
 namespace weir::server {
 
@@ -12,7 +12,7 @@ namespace weir::server {
 // that has those of `roots.base`. Unless `profile` is full, it may omit the subtrees of a directory
 // that has an equal copy outside the profile. The result depends only on the content of the trees.
 // Throws limit_exceeded if the walk visits over 10 million directories.
-TreeSlicePlan plan_tree_slices(const TreeEncoder& encoder, TreeOrdinals roots,
-                               const git::SparseProfile& profile = {});
+std::shared_ptr<const TreeCut> cut_trees(const TreeEncoder& encoder, TreeOrdinals roots,
+                                         const git::SparseProfile& profile = {});
 
 }  // namespace weir::server

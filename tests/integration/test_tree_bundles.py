@@ -5,6 +5,7 @@ from support.workspaces import Origin, count_lazy_fetches
 
 ENCODED_COUNT = "weir_native_trees_encoded_total"
 PLAN_COUNT = "weir_native_tree_plans_total"
+LOADED_BYTES = "weir_bundle_loaded_bytes_total"
 AREA_COUNT = 6
 MODULE_COUNT = 60
 TREE_COUNT = AREA_COUNT * MODULE_COUNT * 2
@@ -85,7 +86,7 @@ def test_shallow_clones_and_syncs_encode_only_trees_that_no_earlier_one_had(wide
     transfer, count = count_encoded(lambda: sync(first, target))
     assert count >= TREE_COUNT and transfer["received_bytes"] < 120 * TREE_COUNT
     assert count_encoded(lambda: sync(second, target))[1] == 0
-    assert count_encoded(lambda: sync(third, target))[1] == 4
+    assert count_encoded(lambda: sync(third, target))[1] == 0
     for workspace in (first, second, third):
         wide.check_workspace(workspace, target, ["a1/m1", "a2/m2"])
         check_all_trees(workspace)
@@ -239,7 +240,7 @@ def test_an_empty_subtree_and_a_zero_padded_mode_arrive_unchanged(wide):
 
 def test_equal_shallow_clones_and_syncs_share_one_plan(wide, lone_cluster):
     workspaces = [wide.clone("--depth", "1", "--profile", "small", name=name) for name in "abc"]
-    assert lone_cluster.nodes[0].get_metric(PLAN_COUNT) == 1
+    assert lone_cluster.nodes[0].get_metric(PLAN_COUNT) == 2  # A snapshot and an interval.
 
     target = commit_after_gap(wide, make_edits(1))
     sync(workspaces[0], target)
@@ -249,3 +250,36 @@ def test_equal_shallow_clones_and_syncs_share_one_plan(wide, lone_cluster):
         wide.check_workspace(workspace, target, ["a1/m1", "a2/m2"])
         check_all_trees(workspace)
     assert lone_cluster.nodes[0].get_metric(PLAN_COUNT) == plan_count
+
+
+@pytest.mark.parametrize("options", [[], ["--filter=tree:0"]], ids=" ".join)
+def test_distant_bases_share_pieces_and_store_no_intermediate_tree(wide, lone_cluster, options):
+    node, workspaces = lone_cluster.nodes[0], []
+    for version in range(1, 4):
+        wide.commit(make_edits(version, list_modules()[:: version + 1]))
+        workspaces.append(wide.clone("--depth=1", "--profile=large", *options, name=f"w{version}"))
+    intermediate = commit_after_gap(wide, make_edits("intermediate"))
+    target = commit_after_gap(wide, make_edits("final"))
+
+    sync(workspaces[0], target)
+    built_bytes = node.get_metric(LOADED_BYTES)
+    for workspace in workspaces[1:]:
+        sync(workspace, target)
+    assert node.get_metric(LOADED_BYTES) - built_bytes < 5_000  # One short interval.
+    for workspace in workspaces:
+        wide.check_workspace(workspace, target, ["a1", "a3/m3"])
+        assert wide.source.resolve_revision(f"{intermediate}:a1") not in workspace.list_objects()
+
+
+def test_shallow_git_shares_the_comparison_of_trees(git, wide, lone_cluster, tmp_path):
+    options = ["--depth=1", "--filter=blob:none"]
+    clones = [git.clone(wide.url, tmp_path / name, *options, "--no-checkout") for name in "ab"]
+    target = wide.commit(make_edits(1))
+    listing = ["rev-list", "--objects", "--no-object-names", "--filter=blob:none", "-1", target]
+    encoded_counts = [lone_cluster.nodes[0].get_metric(ENCODED_COUNT)]
+    for clone in clones:
+        clone.run("fetch", *options, "origin", "main")
+        encoded_counts.append(lone_cluster.nodes[0].get_metric(ENCODED_COUNT))
+        assert set(wide.source.get_output(*listing).split()) <= clone.list_objects()
+        clone.run("fsck")
+    assert encoded_counts[0] + TREE_COUNT <= encoded_counts[1] == encoded_counts[2]
