@@ -311,7 +311,7 @@ def test_unlocking_push_from_a_subdirectory_and_from_a_bare_clone(origin, git, t
 def test_submit_without_a_commit_names_the_uncommitted_files(alice):
     (alice.clone.path / HERO).write_text("staged")
     alice.run_weir("add", HERO)
-    assert f"not submitted:\n  {HERO}" in alice.run_weir("submit", "--unlock").stderr
+    assert f"not committed:\n  {HERO}" in alice.get_weir_error("submit", "--unlock")
 
 
 def test_unlock_sees_an_edit_in_a_virtual_workspace(origin, daemon):

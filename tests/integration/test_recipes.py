@@ -112,45 +112,36 @@ def test_watch_script_ends_when_a_job_fails_and_then_repeats_it(origin, tmp_path
     assert (tmp_path / "jobs").read_text().split() == expected_jobs
 
 
-def land_edit(user, path):
-    user.run_weir("sync")
-    user.clone.commit_files({path: "theirs"})
-    user.run_weir("submit")
+def test_guide_for_artists_runs_as_written(origin, tmp_path):
+    origin.commit({".weir/profiles/art": "art\n", ".gitattributes": "*.psd lockable\n", HERO: "v1"})
+    assert not re.search(r"[\s`]git\s", (PROJECT_ROOT / "docs/users/artists.md").read_text())
+    artist = Workspace(origin.git, tmp_path / "game")
+    hero = artist.path / HERO
 
+    def run_section(heading, pattern="^$", replacement="", cwd=artist.path):
+        script = re.sub(pattern, replacement, read_script("artists.md", heading))
+        return run_command(["sh", "-ec", script], cwd).stdout
 
-def test_artist_catches_up_with_an_unsubmitted_commit(alice, bob):
-    alice.clone.commit_files({"art/tree.psd": "committed"})
-    (alice.clone.path / "src/main.c").write_text("uncommitted")
-    land_edit(bob, HERO)
-    assert "lacks the latest edit" in alice.get_weir_error("lock", HERO)
-    assert alice.run_weir("sync", check=False).returncode == 3
-    run_script("artists.md", "Get the latest work before you submit", cwd=alice.clone.path)
-    alice.run_weir("lock", HERO)
-    assert (alice.clone.path / "art/tree.psd").read_text() == "committed"
-    assert (alice.clone.path / "src/main.c").read_text() == "uncommitted"
+    def read_server_version():
+        origin.source.run("fetch", "-q", origin.url, "+main:main")
+        return origin.source.get_output("show", f"main:{HERO}")
 
+    run_section("Once", r"https://\S+", origin.url, tmp_path)
+    origin.commit({HERO: "v2"})
+    output = run_section("Each piece of work", r"# \.\.\.edit.*", f"printf v3 >{HERO}")
+    assert read_server_version() == "v3" and artist.get_json("locks")["locks"] == []
 
-def test_artist_gives_up_a_committed_edit(alice, bob):
-    alice.run_weir("lock", HERO)
-    alice.clone.commit_files({HERO: "unsatisfactory", "art/tree.psd": "good"})
-    land_edit(bob, "src/main.c")
-    alice.run_weir("fetch")
-    run_script("artists.md", "Give up an edit", cwd=alice.clone.path)
-    assert alice.list_locks() == {}
-    alice.clone.run("commit", "-qm", "The rest")
-    alice.run_weir("submit")
-    for path, content in {HERO: "v1", "art/tree.psd": "good", "src/main.c": "theirs"}.items():
-        assert (alice.clone.path / path).read_text() == content
+    artist.run_weir("edit", HERO)
+    hero.write_text("draft")
+    run_section("Give up an edit")
+    assert hero.read_text() == "v3" and artist.get_json("locks")["locks"] == []
+    run_section("Get a reverted edit back")
+    assert hero.read_text() == "draft"
+    run_section("Give up an edit")
 
-
-def test_artist_undoes_a_submit(alice, bob):
-    alice.clone.commit_files({HERO: "mistake"})
-    commit = json.loads(alice.run_weir("--json", "submit").stdout)["landed"]
-    land_edit(bob, "src/main.c")
-    script = read_script("artists.md", "Undo a submit").replace("COMMIT", commit)
-    run_command(["sh", "-ec", script], alice.clone.path)
-    bob.run_weir("sync")
-    assert (bob.clone.path / HERO).read_text() == "v1" and bob.list_locks() == {}
+    run_section("Undo a submit", "COMMIT", re.search(r"as commit (\w+)", output)[1])
+    assert read_server_version() == hero.read_text() == "v2"
+    assert artist.get_git_status() == []
 
 
 @pytest.mark.parametrize("heading", ["Clone with Git", "Clone with Scalar"])

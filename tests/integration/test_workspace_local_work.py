@@ -118,7 +118,8 @@ def test_narrowing_refuses_to_drop_an_edit(origin, workspace):
     check_refusal(workspace, "tree/file (staged change)", *options)
 
 
-def test_diverged_branch_is_not_moved(workspace):
+def test_diverged_branch_is_not_moved_under_fast_forward_only(workspace):
+    workspace.run("config", "pull.ff", "only")
     workspace.commit_files({"same": "mine"})
     check_refusal(workspace, "cannot fast-forward 'main'")
     workspace.run("rebase", "-q", "origin/main")

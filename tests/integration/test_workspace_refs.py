@@ -193,4 +193,4 @@ def test_sync_names_an_upstream_of_another_name(origin):
     workspace.commit_files({"file": "local"})
     assert "ahead of the remote's branch 'main'" in workspace.run_weir("sync").stderr
     origin.commit({"file": "2"})
-    assert "the remote's branch 'main' lacks" in workspace.run_weir("sync", check=False).stderr
+    assert "the remote's branch 'main' and" in workspace.run_weir("sync", check=False).stderr

@@ -95,6 +95,7 @@ class Twins:
         """Settings of the remote follow the clone, and so do those that `git init` overrides."""
         late_keys = ("remote.", "core.fileMode", "core.logAllRefUpdates")
         settings = {"user.name": "User", "user.email": "user@example.com", **self.settings}
+        settings["pull.ff"] = "only"  # The copies that a sync makes of commits have other ids.
         for key, value in settings.items():
             if not key.startswith(late_keys):
                 self.git.run("config", "--global", key, value.format(root=self.root), cwd=self.root)

@@ -23,6 +23,7 @@ void add_fetch_command(CLI::App& app, Console& console);
 void add_add_command(CLI::App& app, Console& console);
 void add_push_command(CLI::App& app, Console& console);
 void add_submit_command(CLI::App& app, Console& console);
+void add_editing_commands(CLI::App& app, Console& console);
 void add_watch_command(CLI::App& app, Console& console);
 void add_cat_command(CLI::App& app, Console& console);
 void add_status_command(CLI::App& app, Console& console);

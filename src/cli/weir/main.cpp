@@ -21,6 +21,7 @@ void add_commands(CLI::App& app, Console& console) {
   add_add_command(app, console);
   add_push_command(app, console);
   add_submit_command(app, console);
+  add_editing_commands(app, console);
   add_watch_command(app, console);
   add_cat_command(app, console);
   add_status_command(app, console);

@@ -5,17 +5,9 @@
 
 #include <algorithm>
 
-#include "client/large_files/import.h"
+#include "client/commands/large_file_staging.h"
 #include "client/store/git_command.h"
-#include "client/store/lock_file.h"
-#include "client/store/paths.h"
-#include "client/workspace/files/file_comparison.h"
-#include "git/chunking/chunk.h"
-#include "platform/deferred_signals.h"
-#include "platform/file_status.h"
 #include "util/algorithm.h"
-#include "util/clock.h"
-#include "util/retry.h"
 #include "util/text.h"
 
 namespace weir::client {
@@ -59,113 +51,6 @@ std::vector<std::string> list_candidates(const AddOptions& options) {
   return paths;
 }
 
-void invalidate_cache_tree(CacheTree& root, std::string_view path) {
-  for (CacheTree* tree = &root; tree != nullptr;) {
-    tree->id.reset();
-    const size_t slash = path.find('/');
-    const auto child = std::ranges::find(tree->children, path.substr(0, slash), &CacheTree::name);
-    tree = slash == std::string_view::npos || child == tree->children.end() ? nullptr : &*child;
-    path.remove_prefix(slash + 1);
-  }
-}
-
-// Whether an entry for `path` replaces at most a plain file's entry with no flag that Git uses.
-bool is_plain_update(const EncodedIndex& index, std::string_view path) {
-  if (const IndexRecord* old = index.find(path)) {
-    return old->is_regular_file() && !old->is_unmerged() && !old->skips_worktree() &&
-           !old->is_assumed_unchanged();
-  }
-  for (auto prefix = get_parent_prefix(path); !prefix.empty(); prefix = get_parent_prefix(prefix)) {
-    if (index.find(prefix) != nullptr || index.find(strip_trailing_slash(prefix)) != nullptr) {
-      return false;
-    }
-  }
-  return find_records_below(index.records, std::string(path) + '/').empty();
-}
-
-// Git compares times in whole seconds. If the file is read in a later second than its last change,
-// any further edit changes its times, so the index may hold them and Git need not hash the file.
-bool wait_for_reliable_status(const FileStatus& status) {
-  const auto is_reliable = [&] {
-    return std::max(status.modification_time, status.change_time).seconds <
-           get_current_file_time().seconds;
-  };
-  return poll_until(is_reliable, Milliseconds(1100), Milliseconds(10));
-}
-
-class LargeFileStager {
- public:
-  LargeFileStager(LocalRepository& repository, Progress& progress)
-      : repository_(repository), progress_(progress), tree_(repository) {}
-
-  // It holds no lock of Git's, so an interruption leaves none.
-  void store_blobs(const std::vector<std::string>& paths) {
-    const EncodedIndex index = read_index();
-    const Attributes attributes = tree_.get_checkin_attributes(index);
-    for (const std::string& path : paths) {
-      const std::optional<FileStatus> status = tree_.root.get_status_below(path);
-      const std::optional<File> file =
-          status && is_large_file(*status) && is_plain_update(index, path)
-              ? tree_.root.open_file(path.c_str(), OpenMode::read)
-              : std::nullopt;
-      if (file && is_stored_unconverted(*file, attributes.get_conversion(path)) &&
-          wait_for_reliable_status(*status)) {
-        // If the file changes meanwhile, the stat data tells Git to read it again.
-        entries_.push_back({.path = path,
-                            .id = import_large_blob(tree_.objects, *file, status->size, progress_),
-                            .mode = choose_mode(index.find(path), *status),
-                            .stat = StatData::from_status(*status)});
-      }
-    }
-  }
-
-  void update_index() const {
-    if (entries_.empty()) {
-      return;
-    }
-    const DeferredSignals deferred_signals;
-    LockSet lock(repository_.get_directory());
-    lock.acquire(repository_.get_index_path());
-    EncodedIndex index = read_index();
-    index.verify_checksum();
-    clear_racy_stat_data(tree_, tree_.get_checkin_attributes(index), index);
-    std::pmr::memory_resource& memory = index.add_memory();
-    for (const IndexEntry& entry : entries_) {
-      if (is_plain_update(index, entry.path)) {
-        invalidate_cache_tree(index.cache_tree, entry.path);
-        const auto old = std::ranges::equal_range(index.records, std::string_view(entry.path), {},
-                                                  &IndexRecord::get_path);
-        index.records.insert(index.records.erase(old.begin(), old.end()),
-                             IndexRecord::create(entry, memory));
-      }
-    }
-    index.format.invalidate_untracked_cache(index.algorithm);
-    index.configure_format(repository_.get_config());
-    index.replace_file(repository_.get_directory(), repository_.get_index_path());
-  }
-
- private:
-  static bool is_large_file(const FileStatus& status) {
-    return status.is_regular_file() && status.size > git::kMaxUnchunkedBlobBytes;
-  }
-
-  EncodedIndex read_index() const {
-    return EncodedIndex::read(repository_.get_index_path(), repository_.get_algorithm());
-  }
-
-  uint32_t choose_mode(const IndexRecord* old, const FileStatus& status) const {
-    if (tree_.trusts_executable_bit) {
-      return status.is_executable() ? git::kModeExecutable : git::kModeFile;
-    }
-    return old != nullptr ? old->get_mode() : git::kModeFile;
-  }
-
-  LocalRepository& repository_;
-  Progress& progress_;
-  const WorkingDirectory tree_;
-  std::vector<IndexEntry> entries_;
-};
-
 }  // namespace
 
 std::vector<AddedFile> add_paths(LocalRepository& repository, const AddOptions& options,
@@ -173,9 +58,12 @@ std::vector<AddedFile> add_paths(LocalRepository& repository, const AddOptions& 
   const auto old_index =
       EncodedIndex::read(repository.get_index_path(), repository.get_algorithm());
   const std::vector<std::string> paths = list_candidates(options);
-  LargeFileStager stager(repository, progress);
-  stager.store_blobs(paths);
-  stager.update_index();
+  if (IndexEdits edits = store_large_files(repository, paths, progress); !edits.empty()) {
+    edit_index(repository, [&](const EncodedIndex& index) {
+      std::erase_if(edits, [&](const auto& edit) { return !is_plain_update(index, edit.first); });
+      return edits;
+    });
+  }
 
   GitResult result =
       run_git_add(options, {.arguments = {"add"}, .added_environment = {"LANGUAGE=C"}});

@@ -5,6 +5,7 @@
 #include "client/promises/survey.h"
 #include "client/store/promisor_objects.h"
 #include "client/workspace/checkout/preconditions.h"
+#include "client/workspace/files/changed_paths.h"
 #include "client/workspace/history/tracking.h"
 #include "client/workspace/sparse/resolution.h"
 #include "util/algorithm.h"
@@ -74,12 +75,20 @@ ObjectTotals count_objects(LocalRepository& repository, ObjectFetcher& fetcher, 
   return totals;
 }
 
-std::optional<std::vector<HeldLock>> find_locks_on_changes(LocalRepository& repository,
-                                                           ObjectFetcher& fetcher,
-                                                           const LocalChanges& changes) {
-  const std::vector<std::string> paths = changes.list_paths();
+std::optional<std::vector<HeldLock>> find_relevant_locks(LocalRepository& repository,
+                                                         ObjectFetcher& fetcher,
+                                                         const WorkspaceStatus& status) {
+  std::vector<std::string> paths = status.changes.list_paths();
+  std::ranges::copy(status.new_paths, std::back_inserter(paths));
+  const Deadline deadline = get_deadline_after(kServerTimeout);
   try {
-    return find_locks(repository, fetcher, paths, std::nullopt, get_deadline_after(kServerTimeout));
+    std::vector<HeldLock> locks = find_locks(repository, fetcher, paths, std::nullopt, deadline);
+    std::erase_if(locks, std::mem_fn(&HeldLock::is_own));
+    weir::proto::LockQuery query;
+    query.set_is_own_only(true);
+    std::ranges::move(query_locks(fetcher, query, deadline), std::back_inserter(locks));
+    std::ranges::stable_sort(locks, {}, &HeldLock::path);
+    return locks;
   } catch (const Error& error) {
     fetcher.get_progress().warn(fmt::format("cannot list the locks: {}", error.what()));
     return std::nullopt;
@@ -101,16 +110,19 @@ WorkspaceStatus get_status(LocalRepository& repository, ObjectFetcher& fetcher,
       status.upstream = find_divergence(objects, {&*status.head.commit, 1}, {&*upstream, 1});
     }
   }
+  auto changed_paths = std::async(
+      std::launch::async, [&] { return list_changed_paths(repository.get_directory(), {""}); });
   const auto index = EncodedIndex::read(repository.get_index_path(), repository.get_algorithm());
   status.changes = find_local_changes(repository, fetcher, index, FileCheck::by_stat);
   add_changed_submodules(repository, status.changes);
+  status.new_paths = changed_paths.get().untracked;
 
   if (options.counts_objects) {
     status.totals = count_objects(repository, fetcher, options.asks_server);
   }
   const bool has_request_failed = status.totals && !status.totals->promised_blobs;
   if (options.asks_server && !has_request_failed) {
-    status.locks = find_locks_on_changes(repository, fetcher, status.changes);
+    status.locks = find_relevant_locks(repository, fetcher, status);
   }
   if (is_profile_stale(repository, fetcher, status.locks.has_value())) {
     fetcher.get_progress().warn(

@@ -34,7 +34,9 @@ struct WorkspaceStatus {
   std::optional<Divergence> upstream;    // HEAD is the left side. Unset with no upstream.
   std::optional<SparseState> sparse;     // Unset if the patterns are not in cone form.
   LocalChanges changes;
-  // The locks on the changed files. Unset if the server was not reached.
+  std::vector<std::string> new_paths;  // The untracked files that are not ignored.
+  // The locks on the changed and the new files, and the user's own, in path order. Unset if the
+  // server was not reached.
   std::optional<std::vector<HeldLock>> locks;
   std::optional<ObjectTotals> totals;
   std::vector<ExpiringBase> expiring_bases;

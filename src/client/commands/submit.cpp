@@ -5,35 +5,23 @@
 #include "client/commands/open_working_tree.h"
 #include "client/commands/push.h"
 #include "client/commands/workspace_lock.h"
+#include "client/push/landing_query.h"
 #include "client/store/git_command.h"
 #include "client/store/paths.h"
 #include "client/workspace/checkout/preconditions.h"
+#include "client/workspace/files/changed_paths.h"
 #include "client/workspace/files/local_changes.h"
+#include "client/workspace/files/lockable.h"
+#include "client/workspace/history/divergence.h"
 #include "client/workspace/history/special_refs.h"
 #include "client/workspace/history/tracking.h"
 #include "client/workspace/sparse/resolution.h"
-#include "util/schema.h"
+#include "util/algorithm.h"
 #include "util/text.h"
 #include "wire/submit.h"
-#include "wire/submit.pb.h"
 
 namespace weir::client {
 namespace {
-
-std::string choose_branch(const LocalRepository& repository, const Head& head,
-                          const std::optional<std::string>& name) {
-  if (name) {
-    check_not_tracking_name(*name, repository.get_remote_name());
-    return name->starts_with(kBranchPrefix) ? *name : std::string(kBranchPrefix) + *name;
-  }
-  const auto upstream = head.branch ? find_upstream(repository, *head.branch) : std::nullopt;
-  if (!upstream || !upstream->starts_with(kBranchPrefix)) {
-    throw Error(ErrorCode::invalid_input,
-                "HEAD follows no branch of remote {}; name one, as in 'weir submit main'",
-                quote_text(repository.get_remote_name()));
-  }
-  return *upstream;
-}
 
 // Only the server that takes a submit knows what it has landed as. Returns nullopt if that is the
 // one at the fetch URL.
@@ -71,6 +59,9 @@ std::optional<git::ObjectId> push_commits(const LocalRepository& repository,
   if (options.unlocks_edited_files) {
     command.options.server_options.emplace_back("unlock");
   }
+  for (const std::string& path : options.unlocked_paths) {
+    command.options.server_options.push_back("unlock=" + path);
+  }
   if (options.reapplies_commits) {
     command.options.server_options.emplace_back(wire::kReapplyOption);
   }
@@ -93,21 +84,6 @@ std::optional<git::ObjectId> push_commits(const LocalRepository& repository,
   const std::vector<RefPush>& sent = pushed.report.sent.refs;
   return !sent.empty() && sent.back().new_id == summary.submitted_id ? sent.back().landed_id
                                                                      : std::nullopt;
-}
-
-git::ObjectId read_landed_id(Remote& remote, const SubmitSummary& summary) {
-  proto::LandingQuery query;
-  query.set_branch(summary.branch);
-  query.set_submitted_id(Bytes(summary.submitted_id.get_bytes()));
-  const Bytes body = query.SerializeAsString();
-  Bytes buffer;
-  proto::Landing landing;
-  remote.download({.endpoint = std::string(wire::kLandingEndpoint), .body = body}, buffer,
-                  [&](ByteView bytes) {
-                    landing = parse_message<proto::Landing>(bytes, ErrorCode::corruption);
-                  });
-  return landing.landed_id().empty() ? summary.submitted_id
-                                     : git::ObjectId::from_bytes(landing.landed_id());
 }
 
 void move_workspace(LocalRepository& repository, ObjectFetcher& fetcher, const Head& head,
@@ -145,14 +121,45 @@ void move_workspace(LocalRepository& repository, ObjectFetcher& fetcher, const H
   run_sync_hooks(repository, *result, {});
 }
 
-// A submit with no new commit succeeds, as a repeated one must. The user may have forgotten to
-// commit.
-void warn_of_uncommitted_changes(LocalRepository& repository, ObjectFetcher& fetcher) {
-  const std::vector<std::string> paths = list_uncommitted_paths(repository, fetcher);
-  if (!paths.empty()) {
-    fetcher.get_progress().warn(fmt::format(
-        "these changes are not committed, so they were not submitted:{}", format_list(paths)));
+// Whether the last fetched value of `branch` reaches `commit`.
+bool is_on_server_branch(LocalRepository& repository, const std::string& branch,
+                         const git::ObjectId& commit) {
+  const auto tracking_ref = find_tracking_ref(read_refspecs(repository), branch);
+  const auto tip = tracking_ref ? repository.get_refs().resolve(*tracking_ref) : std::nullopt;
+  return tip &&
+         find_divergence(repository.get_objects(), {&commit, 1}, {&*tip, 1}).only_left.empty();
+}
+
+// The edits of tracked files, and the new files that the user has locked.
+std::vector<std::string> list_unsent_paths(LocalRepository& repository, ObjectFetcher& fetcher) {
+  std::vector<std::string> paths = list_uncommitted_paths(repository, fetcher);
+  const LockedPathSet held_paths = read_held_paths(repository.get_directory());
+  if (!held_paths.empty()) {
+    std::ranges::copy_if(
+        list_changed_paths(repository.get_directory(), {held_paths.begin(), held_paths.end()})
+            .untracked,
+        std::back_inserter(paths),
+        [&](const std::string& path) { return held_paths.contains(path); });
   }
+  sort_and_deduplicate(paths);
+  return paths;
+}
+
+// A submit that sends nothing succeeds, as a repeated one must, unless the user seems to have
+// forgotten to commit.
+void report_unsent_paths(const std::vector<std::string>& paths, const SubmitSummary& summary,
+                         Progress& progress) {
+  if (paths.empty()) {
+    return;
+  }
+  if (!summary.has_new_commits) {
+    throw Error(ErrorCode::conflict,
+                "nothing was submitted: there is no new commit, and these changes are not "
+                "committed:{}\nSubmit them with 'weir submit -m TEXT [PATH...]'.",
+                format_list(paths));
+  }
+  progress.warn(fmt::format("these changes are not committed, so they were not submitted:{}",
+                            format_list(paths)));
 }
 
 // A killed submit may have moved HEAD alone. A commit of all changes would then revert the
@@ -170,30 +177,55 @@ void warn_of_moved_submodules(const LocalRepository& repository, Progress& progr
 
 }  // namespace
 
-SubmitSummary submit(LocalRepository& repository, ObjectFetcher& fetcher,
-                     const SubmitOptions& options) {
-  const Head head = repository.read_head();
+std::string choose_submit_branch(const LocalRepository& repository, const Head& head,
+                                 const std::optional<std::string>& name) {
   if (!head.commit) {
     throw Error(ErrorCode::invalid_input, "the current branch has no commits");
   }
   if (const auto operation = find_operation_in_progress(repository.get_directory())) {
     throw Error(ErrorCode::conflict, "nothing was submitted: a git {} is in progress", *operation);
   }
-  SubmitSummary summary{choose_branch(repository, head, options.branch), *head.commit};
+  if (name) {
+    check_not_tracking_name(*name, repository.get_remote_name());
+    return name->starts_with(kBranchPrefix) ? *name : std::string(kBranchPrefix) + *name;
+  }
+  const auto upstream = head.branch ? find_upstream(repository, *head.branch) : std::nullopt;
+  if (!upstream || !upstream->starts_with(kBranchPrefix)) {
+    throw Error(ErrorCode::invalid_input,
+                "HEAD follows no branch of remote {}; name one, as in 'weir submit main'",
+                quote_text(repository.get_remote_name()));
+  }
+  return *upstream;
+}
+
+SubmitSummary land_commit(LocalRepository& repository, ObjectFetcher& fetcher,
+                          const std::string& branch, const git::ObjectId& commit,
+                          const SubmitOptions& options) {
+  SubmitSummary summary{branch, commit};
   std::optional<Remote> push_remote = open_push_remote(repository);
+  const bool was_on_branch = is_on_server_branch(repository, branch, commit);
   const std::optional<git::ObjectId> landed_id = push_commits(repository, options, summary);
   try {
     summary.landed_id =
-        landed_id ? *landed_id
-                  : read_landed_id(push_remote ? *push_remote : fetcher.get_remote(), summary);
+        landed_id
+            ? *landed_id
+            : query_landed_id(push_remote ? *push_remote : fetcher.get_remote(), branch, commit);
   } catch (const Error& error) {
     throw Error(error.get_code(), "the commits have landed; run 'weir submit' again to finish ({})",
                 error.what());
   }
+  summary.has_new_commits =
+      !was_on_branch || summary.pushed_object_count > 0 || summary.landed_id != commit;
+  return summary;
+}
+
+void finish_submit(LocalRepository& repository, ObjectFetcher& fetcher, const Head& head,
+                   SubmitSummary& summary) {
+  std::vector<std::string> unsent_paths;
   try {
     move_workspace(repository, fetcher, head, summary);
     if (summary.pushed_object_count == 0) {
-      warn_of_uncommitted_changes(repository, fetcher);
+      unsent_paths = list_unsent_paths(repository, fetcher);
       warn_of_moved_submodules(repository, fetcher.get_progress());
     }
   } catch (const Error& error) {
@@ -203,6 +235,15 @@ SubmitSummary submit(LocalRepository& repository, ObjectFetcher& fetcher,
         "finish; nothing lands twice. The cause: {}",
         error.what()));
   }
+  report_unsent_paths(unsent_paths, summary, fetcher.get_progress());
+}
+
+SubmitSummary submit(LocalRepository& repository, ObjectFetcher& fetcher,
+                     const SubmitOptions& options) {
+  const Head head = repository.read_head();
+  const std::string branch = choose_submit_branch(repository, head, options.branch);
+  SubmitSummary summary = land_commit(repository, fetcher, branch, *head.commit, options);
+  finish_submit(repository, fetcher, head, summary);
   return summary;
 }
 

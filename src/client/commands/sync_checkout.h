@@ -15,6 +15,7 @@ struct SyncOptions {
   bool fetches_refs = true;            // False uses the refs as they were last fetched.
   // Ends at the remote's value of the revision, and discards the local work that is in the way.
   bool is_forced = false;
+  bool drops_removed_commits = false;  // As in BranchAdvance.
   CleanMode clean_mode = CleanMode::none;
   FlushMode flush_mode = FlushMode::wait;
 };
@@ -25,7 +26,7 @@ struct SyncResult : CheckoutResult {
 };
 
 // Fetches the refs that `options.revision` may name, and no others, then checks it out.
-// Throws conflict if the branch cannot be fast-forwarded. The caller holds the WorkspaceLock.
+// Throws conflict if the branch cannot be advanced. The caller holds the WorkspaceLock.
 SyncResult sync_checkout(LocalRepository& repository, ObjectFetcher& fetcher,
                          const SyncOptions& options);
 

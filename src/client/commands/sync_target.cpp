@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "client/commands/fetch.h"
+#include "client/commands/branch_advance.h"
 #include "client/promises/pins.h"
 #include "client/store/git_command.h"
 #include "client/store/paths.h"
@@ -12,12 +12,10 @@
 #include "client/store/shallow_file.h"
 #include "client/virtual/mount_client.h"
 #include "client/workspace/checkout/preconditions.h"
-#include "client/workspace/history/divergence.h"
 #include "client/workspace/history/replacements.h"
 #include "client/workspace/history/revision.h"
 #include "client/workspace/history/tracking.h"
 #include "git/ref_name.h"
-#include "util/algorithm.h"
 #include "util/text.h"
 
 namespace weir::client {
@@ -83,12 +81,6 @@ class TargetFinder {
   void warn(const std::string& message) const { fetcher_.get_progress().warn(message); }
 
   std::string quote_branch() const { return quote_text(branch_->substr(kBranchPrefix.size())); }
-
-  std::string describe_upstream() const {
-    const std::string name = get_branch_setting(repository_, *branch_, "merge").value_or(*branch_);
-    return "the remote's branch " +
-           quote_text(name.substr(name.starts_with(kBranchPrefix) ? kBranchPrefix.size() : 0));
-  }
 
   bool is_from_remote(const git::ObjectId& id) const {
     return PromisorObjects(repository_.get_objects()).contains(id);
@@ -212,7 +204,15 @@ class TargetFinder {
     }
     if (upstream) {
       const git::ObjectId commit =
-          local && !options_.is_forced ? fast_forward(*local, *upstream) : *upstream;
+          local && !options_.is_forced
+              ? advance_branch(repository_, fetcher_,
+                               {.branch = *branch_,
+                                .remote_name = find_followed_ref(),
+                                .local = *local,
+                                .upstream = *upstream,
+                                .fetched = fetched_ ? &*fetched_ : nullptr,
+                                .drops_removed_commits = options_.drops_removed_commits})
+              : *upstream;
       return SyncTarget{{{branch_, commit}, local}, commit == upstream};
     }
     if (options_.is_forced || (!local && options_.revision)) {
@@ -260,64 +260,6 @@ class TargetFinder {
       warn(fmt::format("deleted {}, which was at {}, to create the branch {}",
                        quote_text(other.name), other.id, quote_branch()));
     }
-  }
-
-  git::ObjectId fast_forward(const git::ObjectId& local, const git::ObjectId& upstream) const {
-    const ReplacingReader commits(repository_, repository_.get_objects());
-    Divergence divergence = find_divergence(commits, {&local, 1}, {&upstream, 1});
-    // A shallow workspace may lack the commits between the two. An interrupted fetch may also have
-    // stored them, and left the boundary that hides them from Git.
-    if (!divergence.only_right.empty() && fetched_ && repository_.is_shallow() &&
-        (!divergence.only_left.empty() || has_boundary_commit(divergence.only_right)) &&
-        is_from_remote(local)) {
-      fetcher_.fetch_commits(
-          {.wants = {upstream}, .local_tips = {local, upstream}, .bases = {local}});
-      divergence = find_divergence(commits, {&local, 1}, {&upstream, 1});
-    }
-    if (divergence.only_left.empty()) {
-      return upstream;
-    }
-    if (!divergence.only_right.empty()) {
-      throw Error(ErrorCode::conflict,
-                  "cannot fast-forward {}: it has {} commits that {} lacks, and "
-                  "lacks {}; run 'git rebase' or 'git merge', or detach HEAD with 'weir sync {}'",
-                  quote_branch(), divergence.only_left.size(), describe_upstream(),
-                  divergence.only_right.size(), upstream);
-    }
-    if (fetched_ && has_withdrawn_commit(divergence.only_left)) {
-      throw Error(ErrorCode::conflict,
-                  "{} was rewound to {}, and {} has commits that it dropped; run "
-                  "'git rebase', or discard them and all local work with 'weir sync --force'",
-                  describe_upstream(), upstream, quote_branch());
-    }
-    const size_t commit_count = divergence.only_left.size();
-    warn(fmt::format("{} stays ahead of {}, by {} commit{}", quote_branch(), describe_upstream(),
-                     commit_count, commit_count == 1 ? "" : "s"));
-    return local;
-  }
-
-  bool has_boundary_commit(const std::vector<git::ObjectId>& commits) const {
-    const std::vector<git::ObjectId> boundary = read_shallow_boundary(repository_.get_directory());
-    return std::ranges::any_of(commits, [&](const git::ObjectId& id) {
-      return std::ranges::binary_search(boundary, id) && has_parents(repository_.get_objects(), id);
-    });
-  }
-
-  // Whether one of `commits` is an earlier value of the upstream.
-  bool has_withdrawn_commit(const std::vector<git::ObjectId>& commits) const {
-    const auto tracking_ref = find_tracking_ref(read_refspecs(repository_), *find_followed_ref());
-    if (!tracking_ref) {
-      return is_from_remote(commits.front());
-    }
-    std::vector<git::ObjectId> values = list_reflog_ids(repository_.get_directory(), *tracking_ref);
-    for (const RefChange& change : fetched_->changes) {
-      if (change.name == tracking_ref && change.old_id) {
-        values.push_back(*change.old_id);
-      }
-    }
-    sort_and_deduplicate(values);
-    return std::ranges::any_of(
-        commits, [&](const git::ObjectId& id) { return std::ranges::binary_search(values, id); });
   }
 
   SyncTarget find_detached_target() const {

@@ -1,7 +1,5 @@
 #include "client/push/released_locks.h"
 
-#include <absl/strings/str_split.h>
-
 #include <algorithm>
 #include <ranges>
 
@@ -10,10 +8,12 @@
 #include "client/store/git_command.h"
 #include "client/store/paths.h"
 #include "client/store/reflog.h"
+#include "client/store/shallow_file.h"
 #include "client/workspace/checkout/unnamed_tips.h"
 #include "client/workspace/files/lockable.h"
 #include "client/workspace/files/uncommitted_edits.h"
 #include "client/workspace/history/tracking.h"
+#include "git/commit.h"
 #include "util/schema.h"
 #include "util/text.h"
 #include "wire/lock_requests.pb.h"
@@ -24,19 +24,25 @@ namespace weir::client {
 namespace {
 
 constexpr std::string_view kUnlockPathPrefix = "unlock=";
+constexpr size_t kMaxPathspecCount = 50;
+
+// Whether an edit on another branch is excused if the pushed history has a copy of it. That search
+// may cover all history since the branch point.
+enum class CopySearch : uint8_t { skip, run };
 
 using Paths = std::set<std::string>;
 using Locations = std::map<std::string, std::string>;  // Where each path has an edit.
 
 using ScopedPaths = std::set<std::pair<std::string, std::string>>;  // Each path with its scope.
 
-// The user's locks in the scope of the ref `branch`, or else in every scope.
-ScopedPaths query_own_locks(Remote& remote, const std::optional<std::string>& branch) {
+// The user's locks at or below `paths`, in the scope of the ref `branch` or else in every scope.
+ScopedPaths query_own_locks(Remote& remote, const std::optional<std::string>& branch,
+                            const Paths& paths) {
   proto::LockQuery query;
   if (branch) {
     query.set_branch(*branch);
   }
-  query.add_paths("");
+  query.mutable_paths()->Assign(paths.begin(), paths.end());
   query.set_is_own_only(true);
   const Bytes body = query.SerializeAsString();
   Bytes buffer;
@@ -52,9 +58,26 @@ ScopedPaths query_own_locks(Remote& remote, const std::optional<std::string>& br
   return locks;
 }
 
-Paths query_held_paths(Remote& remote) {
+bool unlocks_edited_files(const PushOptions& options) {
+  return std::ranges::count(options.server_options, "unlock") > 0;
+}
+
+Paths list_named_paths(const PushOptions& options) {
   Paths paths;
-  for (const auto& [path, scope] : query_own_locks(remote, std::nullopt)) {
+  for (const std::string& option : options.server_options) {
+    if (option.starts_with(kUnlockPathPrefix)) {
+      paths.insert(option.substr(kUnlockPathPrefix.size()));
+    }
+  }
+  return paths;
+}
+
+// The user's locks that a push with `options` may release.
+Paths query_held_paths(Remote& remote, const PushOptions& options) {
+  Paths paths;
+  for (const auto& [path, scope] :
+       query_own_locks(remote, std::nullopt,
+                       unlocks_edited_files(options) ? Paths{""} : list_named_paths(options))) {
     paths.insert(path);
   }
   return paths;
@@ -74,25 +97,28 @@ std::string get_destination(const RefPush& ref) {
 void visit_edits(LocalRepository& repository, ObjectFetcher& fetcher, const Paths& paths,
                  std::vector<std::string> revisions,
                  absl::FunctionRef<bool(const git::ObjectId&, Paths)> visit) {
-  revisions.insert(revisions.begin(), {"rev-list", "--parents"});
+  revisions.insert(revisions.begin(), {"--literal-pathspecs", "rev-list", "--full-history"});
   revisions.emplace_back("--");
+  // Git skips the other commits by the changed-path filters, but would fetch each absent tree.
+  if (paths.size() <= kMaxPathspecCount && repository.has_all_trees()) {
+    std::ranges::copy(paths, std::back_inserter(revisions));
+  }
   const Bytes output = run_git(repository.get_directory(), {std::move(revisions)});
+  const std::vector<git::ObjectId> boundary = read_shallow_boundary(repository.get_directory());
   const FetchingReader objects(repository, fetcher);
   for (const std::string_view line : split_trimmed_lines(output)) {
-    std::vector<git::ObjectId> ids;  // The commit, then its parents.
-    const std::vector<std::string> words = absl::StrSplit(std::string(line), ' ');
-    ids.reserve(words.size());
-    for (const std::string& hex : words) {
-      ids.push_back(git::ObjectId::parse_hex(repository.get_algorithm(), hex));
+    const git::ObjectId id = git::ObjectId::parse_hex(repository.get_algorithm(), line);
+    auto parents =
+        git::parse_commit(repository.get_algorithm(), objects.read(id, git::ObjectType::commit))
+            .parents;
+    if (parents.empty() || std::ranges::binary_search(boundary, id)) {
+      parents = {git::ObjectId(repository.get_algorithm())};
     }
-    if (ids.size() == 1) {
-      ids.emplace_back(repository.get_algorithm());
+    Paths changed_paths = list_changed_files(objects, parents.front(), id, paths);
+    for (const git::ObjectId& parent : std::span(parents).subspan(1)) {
+      changed_paths = list_changed_files(objects, parent, id, changed_paths);
     }
-    Paths changed_paths = list_changed_files(objects, ids[1], ids[0], paths);
-    for (const git::ObjectId& parent : std::span(ids).subspan(2)) {
-      changed_paths = list_changed_files(objects, parent, ids[0], changed_paths);
-    }
-    if (!visit(ids[0], std::move(changed_paths))) {
+    if (!visit(id, std::move(changed_paths))) {
       return;
     }
   }
@@ -211,14 +237,15 @@ void erase_paths_of_other_scope(const LocalRepository& repository, Remote& remot
       !has_been_pushed(repository, tip.name, *upstream)) {
     return;
   }
-  ScopedPaths kept_locks = query_own_locks(remote, upstream);
+  ScopedPaths kept_locks = query_own_locks(remote, upstream, {""});
   std::erase_if(kept_locks, [&](const auto& lock) { return !paths.contains(lock.first); });
   for (const RefPush& ref : refs) {
     if (kept_locks.empty() || ref.status == PushStatus::rejected) {
       continue;
     }
     // A deletion releases locks of the default scope.
-    for (const auto& lock : query_own_locks(remote, is_sent(ref) ? get_destination(ref) : "")) {
+    for (const auto& lock :
+         query_own_locks(remote, is_sent(ref) ? get_destination(ref) : "", {""})) {
       kept_locks.erase(lock);
     }
   }
@@ -230,7 +257,8 @@ void erase_paths_of_other_scope(const LocalRepository& repository, Remote& remot
 // Those of `paths` that change in unpushed commits of a branch, a detached HEAD or a stopped
 // rebase, each with the name of that.
 Locations find_withheld_edits(LocalRepository& repository, ObjectFetcher& fetcher,
-                              const Paths& paths, std::span<const RefPush> refs) {
+                              const Paths& paths, std::span<const RefPush> refs,
+                              CopySearch copy_search) {
   std::vector<LocalRef> tips = repository.get_refs().list(kBranchPrefix);
   std::ranges::copy(list_unnamed_tips(repository), std::back_inserter(tips));
   std::vector<std::string> exclusions = {"--not", "--remotes=" + repository.get_remote_name()};
@@ -265,7 +293,9 @@ Locations find_withheld_edits(LocalRepository& repository, ObjectFetcher& fetche
       revisions.push_back(base.to_hex());
     }
     Paths own_paths =
-        list_uncopied_paths(repository, fetcher, edited_paths, tip.id, revisions, refs);
+        copy_search == CopySearch::run
+            ? list_uncopied_paths(repository, fetcher, edited_paths, tip.id, revisions, refs)
+            : list_edited_paths(repository, fetcher, edited_paths, revisions);
     erase_paths_of_other_scope(repository, fetcher.get_remote(), own_paths, tip, refs);
     for (const std::string& path : own_paths) {
       locations.emplace(path, "a commit that is not being pushed, on " + escape_text(tip.name));
@@ -276,7 +306,7 @@ Locations find_withheld_edits(LocalRepository& repository, ObjectFetcher& fetche
 
 // Those of `paths` that have an edit which a push of `refs` does not send.
 Locations find_unsent_edits(LocalRepository& repository, ObjectFetcher& fetcher, const Paths& paths,
-                            std::span<const RefPush> refs) {
+                            std::span<const RefPush> refs, CopySearch copy_search) {
   Locations locations;
   for (const auto& [path, root] : find_uncommitted_edits(repository, fetcher, paths)) {
     locations.emplace(path, "an uncommitted edit in " +
@@ -285,32 +315,23 @@ Locations find_unsent_edits(LocalRepository& repository, ObjectFetcher& fetcher,
   for (const std::string& path : list_stashed_edits(repository, fetcher, paths)) {
     locations.emplace(path, "an uncommitted edit in a stash");
   }
-  locations.merge(find_withheld_edits(repository, fetcher, paths, refs));
+  locations.merge(find_withheld_edits(repository, fetcher, paths, refs, copy_search));
   return locations;
 }
 
-// Returns one of `edited_paths` whose lock the push would release.
-std::optional<std::string> find_endangered_path(LocalRepository& repository, ObjectFetcher& fetcher,
-                                                const PushOptions& options,
-                                                const Paths& edited_paths,
-                                                std::span<const RefPush> refs) {
-  std::vector<std::string> released_paths;
-  for (const std::string& option : options.server_options) {
-    if (option.starts_with(kUnlockPathPrefix)) {
-      released_paths.push_back(option.substr(kUnlockPathPrefix.size()));
+// Returns those of `edited_paths` whose locks the push would release.
+Paths list_endangered_paths(LocalRepository& repository, ObjectFetcher& fetcher,
+                            const PushOptions& options, const Paths& edited_paths,
+                            std::span<const RefPush> refs) {
+  Paths paths = list_named_paths(options);
+  std::erase_if(paths, [&](const std::string& path) { return !edited_paths.contains(path); });
+  for (const RefPush& ref : refs) {
+    if (unlocks_edited_files(options) && ref.status == PushStatus::pending &&
+        !ref.new_id.is_zero()) {
+      paths.merge(list_pushed_edits(repository, fetcher, edited_paths, ref));
     }
   }
-  if (std::ranges::count(options.server_options, "unlock") > 0) {
-    for (const RefPush& ref : refs) {
-      if (ref.status == PushStatus::pending && !ref.new_id.is_zero()) {
-        std::ranges::copy(list_pushed_edits(repository, fetcher, edited_paths, ref),
-                          std::back_inserter(released_paths));
-      }
-    }
-  }
-  const auto path = std::ranges::find_if(
-      released_paths, [&](const std::string& released) { return edited_paths.contains(released); });
-  return path != released_paths.end() ? std::optional(*path) : std::nullopt;
+  return paths;
 }
 
 void reject_pending_refs(std::span<RefPush> refs, const std::string& reason) {
@@ -323,7 +344,8 @@ void reject_pending_refs(std::span<RefPush> refs, const std::string& reason) {
 
 void warn_of_unsent_edits(LocalRepository& repository, ObjectFetcher& fetcher,
                           const Paths& released_paths, std::span<const RefPush> refs) {
-  const Locations locations = find_unsent_edits(repository, fetcher, released_paths, refs);
+  const Locations locations =
+      find_unsent_edits(repository, fetcher, released_paths, refs, CopySearch::run);
   if (const auto paths = std::views::keys(locations); !paths.empty()) {
     fetcher.get_progress().warn(fmt::format(
         "these files were edited during the push, which has released their locks; run 'weir "
@@ -355,24 +377,33 @@ UnlockCheck reject_unlock_of_edited_files(ObjectFetcher& fetcher, const PushOpti
   if (!location.starts_with("true")) {
     return {};
   }
-  UnlockCheck check{query_held_paths(fetcher.get_remote())};
+  UnlockCheck check{query_held_paths(fetcher.get_remote(), options)};
   if (check.held_paths.empty()) {
     return check;
   }
   LocalRepository repository = LocalRepository::discover();
-  const Locations locations = find_unsent_edits(repository, fetcher, check.held_paths, refs);
-  if (locations.empty()) {
-    return check;
-  }
-  for (const auto& [path, location] : locations) {
+  for (const auto& [path, location] :
+       find_unsent_edits(repository, fetcher, check.held_paths, refs, CopySearch::skip)) {
     check.edited_paths.insert(path);
   }
-  if (const auto path =
-          find_endangered_path(repository, fetcher, options, check.edited_paths, refs)) {
+  const Paths endangered_paths =
+      check.edited_paths.empty()
+          ? Paths()
+          : list_endangered_paths(repository, fetcher, options, check.edited_paths, refs);
+  if (endangered_paths.empty()) {
+    return check;
+  }
+  const Locations locations =
+      find_unsent_edits(repository, fetcher, endangered_paths, refs, CopySearch::run);
+  std::erase_if(check.edited_paths, [&](const std::string& path) {
+    return endangered_paths.contains(path) && !locations.contains(path);
+  });
+  if (!locations.empty()) {
+    const auto& [path, location] = *locations.begin();
     reject_pending_refs(
         refs,
         fmt::format("it would unlock {}, which has {}; send or discard the edit, or keep the locks",
-                    quote_text(*path), locations.at(*path)));
+                    quote_text(path), location));
   }
   return check;
 }
@@ -385,11 +416,15 @@ void record_released_locks(const GitDirectory& directory, ObjectFetcher& fetcher
     return;
   }
   try {
-    const LockedPathSet recorded_paths = read_held_paths(directory);
+    LockedPathSet recorded_paths = read_held_paths(directory);
+    if (!unlocks_edited_files(options)) {
+      const Paths named_paths = list_named_paths(options);
+      std::erase_if(recorded_paths, [&](const auto& path) { return !named_paths.contains(path); });
+    }
     if (recorded_paths.empty() && old_held_paths.empty()) {
       return;
     }
-    const Paths held_paths = query_held_paths(fetcher.get_remote());
+    const Paths held_paths = query_held_paths(fetcher.get_remote(), options);
     LocalRepository repository = LocalRepository::discover();
     std::vector<std::string> stale_paths;
     std::ranges::set_difference(recorded_paths, held_paths, std::back_inserter(stale_paths));

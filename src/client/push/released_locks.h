@@ -11,8 +11,8 @@ bool may_release_locks(const PushOptions& options);
 
 // Both are empty if the push releases no lock, or has no working tree.
 struct UnlockCheck {
-  std::set<std::string> held_paths;    // By the user.
-  std::set<std::string> edited_paths;  // Those with an edit that the push does not send.
+  std::set<std::string> held_paths;    // By the user, among those that the push may release.
+  std::set<std::string> edited_paths;  // Those that may have an edit which the push does not send.
 };
 
 // Before a push with `options`: rejects the pending `refs` if it would release the lock of a file

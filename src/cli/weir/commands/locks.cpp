@@ -4,6 +4,7 @@
 
 #include "cli/weir/admin/table.h"
 #include "cli/weir/commands.h"
+#include "cli/weir/path_arguments.h"
 #include "cli/weir/reports.h"
 #include "client/commands/lock_patterns.h"
 #include "util/algorithm.h"
@@ -31,10 +32,6 @@ struct Arguments {
   bool is_own_only = false;
 };
 
-std::string resolve_path(const client::LocalRepository& repository, const std::string& path) {
-  return repository.get_relative_path(get_current_directory() / path);
-}
-
 std::vector<std::string> collect_paths(const client::LocalRepository& repository,
                                        const Arguments& arguments) {
   std::vector<std::string> paths = arguments.paths;
@@ -49,9 +46,7 @@ std::vector<std::string> collect_paths(const client::LocalRepository& repository
   if (paths.empty()) {
     throw Error(ErrorCode::invalid_input, "no path was given");
   }
-  for (std::string& path : paths) {
-    path = resolve_path(repository, path);
-  }
+  paths = resolve_paths(repository, std::move(paths));
   sort_and_deduplicate(paths);
   return paths;
 }
@@ -81,7 +76,7 @@ void run_locks(const Arguments& arguments, Console& console) {
   client::LocalRepository repository = client::LocalRepository::discover();
   client::ObjectFetcher fetcher(repository, console.get_progress());
   const std::string path =
-      arguments.paths.empty() ? "" : resolve_path(repository, arguments.paths.front());
+      arguments.paths.empty() ? "" : resolve_paths(repository, arguments.paths).front();
   nlohmann::json locks = nlohmann::json::array();
   std::vector<TableRow> rows = {{"PATH", "OWNER", "SINCE"}};
   for (const client::HeldLock& lock : client::list_locks(fetcher, path, arguments.is_own_only)) {

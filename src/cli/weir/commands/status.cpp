@@ -5,13 +5,15 @@
 #include "cli/weir/commands.h"
 #include "cli/weir/reports.h"
 #include "client/commands/workspace_lock.h"
+#include "util/suggestion.h"
 #include "util/text.h"
 
 namespace weir::cli {
 namespace {
 
 constexpr char kExamples[] =
-    R"(Branches are compared as they were last fetched. Use 'git status' for untracked files.
+    R"(Branches are compared as they were last fetched. New files are those that the project does not
+ignore.
 
 Example:
   weir status --json | jq .promised.bytes)";
@@ -58,6 +60,7 @@ nlohmann::json to_json(const client::WorkspaceStatus& status, const std::string&
       {"sparse", status.sparse ? cli::to_json(*status.sparse) : nullptr},
       {"files", status.changes.file_count},
       {"changes", cli::to_json(status.changes)},
+      {"new_files", status.new_paths},
       {"present", nullptr},
       {"promised", nullptr},
       {"expiring", nlohmann::json::array()},
@@ -132,7 +135,12 @@ std::string describe_status(const client::WorkspaceStatus& status, const std::st
           "; shared downloads: " + describe_host_share(site.node_bytes(), site.host_bytes());
     }
   }
-  lines.push_back(describe_local_changes(status.changes));
+  if (status.new_paths.empty() || !status.changes.list_paths().empty()) {
+    lines.push_back(describe_local_changes(status.changes));
+  }
+  if (!status.new_paths.empty()) {
+    lines.push_back("New files:" + format_list(status.new_paths));
+  }
   for (const client::HeldLock& lock : status.locks.value_or(std::vector<client::HeldLock>())) {
     lines.push_back(escape_text(
         fmt::format("Locked:    {} by {}", lock.path,
@@ -159,7 +167,7 @@ void run_status(const Arguments& arguments, Console& console) {
 void add_status_command(CLI::App& app, Console& console) {
   const auto arguments = std::make_shared<Arguments>();
   CLI::App* command =
-      app.add_subcommand("status", "Show the branch, local changes and their locks");
+      app.add_subcommand("status", "Show the branch, local changes, new files and locks");
   command->add_flag("--offline", arguments->is_offline,
                     "Do not ask the server for the promised totals and the locks");
   command->add_flag_function(

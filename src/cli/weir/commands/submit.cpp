@@ -1,7 +1,8 @@
-#include "client/commands/submit.h"
-
 #include "cli/weir/commands.h"
+#include "cli/weir/path_arguments.h"
 #include "cli/weir/reports.h"
+#include "client/commands/editing/submit_changes.h"
+#include "util/suggestion.h"
 #include "util/text.h"
 
 namespace weir::cli {
@@ -12,40 +13,98 @@ constexpr char kExamples[] =
 changed one of their paths, nothing happens and the exit code is 3. It is safe to run it again.
 
 Examples:
-  weir submit
+  weir submit -m 'Repaint the hero'               commit every change, land it and unlock
+  weir submit -m 'Repaint the hero' art/hero.psd  the same for one file
+  weir submit                                     land the commits that you have made
   weir submit --unlock release/2.0)";
 
-void run_submit(client::SubmitOptions options, Console& console) {
-  options.shows_progress = !console.is_quiet;
+struct Arguments {
+  client::SubmitOptions options;
+  std::optional<std::string> message;
+  std::vector<std::string> operands;  // Paths with a message, and otherwise at most a branch.
+  bool keeps_locks = false;
+};
+
+client::SubmittedChanges submit_as_requested(Arguments& arguments,
+                                             client::LocalRepository& repository,
+                                             client::ObjectFetcher& fetcher) {
+  if (arguments.message) {
+    return client::submit_changes(
+        repository, fetcher,
+        {*arguments.message, resolve_paths(repository, arguments.operands), arguments.keeps_locks},
+        arguments.options);
+  }
+  if (arguments.operands.size() > (arguments.options.branch ? 0 : 1)) {
+    throw Error(ErrorCode::invalid_input, "a submit has one branch; to submit files, give -m TEXT");
+  }
+  if (!arguments.operands.empty()) {
+    arguments.options.branch = arguments.operands.front();
+  }
+  return {client::submit(repository, fetcher, arguments.options)};
+}
+
+std::string describe_submit(const client::SubmittedChanges& result) {
+  const client::SubmitSummary& summary = result.summary;
+  const std::string branch = escape_text(summary.branch.substr(client::kBranchPrefix.size()));
+  if (!summary.has_new_commits) {
+    return fmt::format("Nothing to submit: commit {:.12} is on {} already", summary.submitted_id,
+                       branch);
+  }
+  if (result.paths.empty()) {
+    return fmt::format("Commit {:.12} is on {} as {:.12}", summary.submitted_id, branch,
+                       summary.landed_id);
+  }
+  return fmt::format("Submitted {} to {} as commit {:.12}:{}",
+                     format_count(result.paths.size(), "file"), branch, summary.landed_id,
+                     format_list(result.paths));
+}
+
+void run_submit(Arguments& arguments, Console& console) {
+  arguments.options.shows_progress = !console.is_quiet;
   client::LocalRepository repository = client::LocalRepository::discover();
   client::ObjectFetcher fetcher(repository, console.get_progress());
-  const client::SubmitSummary summary = client::submit(repository, fetcher, options);
+  const client::SubmittedChanges result = submit_as_requested(arguments, repository, fetcher);
+  const client::SubmitSummary& summary = result.summary;
   console.print_result({{"branch", summary.branch},
                         {"submitted", summary.submitted_id.to_hex()},
                         {"landed", summary.landed_id.to_hex()},
+                        {"has_new_commits", summary.has_new_commits},
+                        {"files", result.paths},
                         {"is_workspace_at_result", summary.is_workspace_at_result},
                         {"pushed_objects", summary.pushed_object_count},
                         {"transfer", to_json(summary.statistics)}},
-                       fmt::format("Commit {:.12} is on {} as {:.12}", summary.submitted_id,
-                                   escape_text(summary.branch.substr(client::kBranchPrefix.size())),
-                                   summary.landed_id));
+                       describe_submit(result));
 }
 
 }  // namespace
 
 void add_submit_command(CLI::App& app, Console& console) {
-  const auto options = std::make_shared<client::SubmitOptions>();
+  const auto arguments = std::make_shared<Arguments>();
+  client::SubmitOptions& options = arguments->options;
   CLI::App* command = app.add_subcommand(
-      "submit", "Land the current branch's new commits on a busy branch, and move to the result");
-  command->add_option("branch", options->branch, "The server's branch; default: the upstream");
-  command->add_flag("--unlock", options->unlocks_edited_files,
-                    "Release your locks on the files that the commits edit");
+      "submit", "Land your changes or your new commits on a busy branch, and move to the result");
+  command->add_option("paths", arguments->operands,
+                      "With -m: files, directories or patterns; default: every change. Without "
+                      "-m: the server's branch");
+  CLI::Option* message =
+      command
+          ->add_option("-m,--message", arguments->message,
+                       "First commit the edited, new and deleted files; release their locks")
+          ->type_name("TEXT");
+  command->add_option("--branch", options.branch, "The server's branch; default: the upstream")
+      ->type_name("NAME");
+  CLI::Option* unlock = command->add_flag("--unlock", options.unlocks_edited_files,
+                                          "Release your locks on the files that the commits edit");
+  command->add_flag("--keep-locks", arguments->keeps_locks, "With -m: release no lock")
+      ->needs(message)
+      ->excludes(unlock);
   command->add_flag(
-      "--reapply", options->reapplies_commits,
+      "--reapply", options.reapplies_commits,
       "Also land commits of another protected branch, or that were removed from this one");
-  command->add_flag("--no-verify", options->skips_hook, "Skip the pre-push hook");
+  command->add_flag("--no-verify", options.skips_hook,
+                    "Skip the pre-commit, commit-msg and pre-push hooks");
   command->footer(kExamples);
-  command->callback([options, &console] { run_submit(*options, console); });
+  command->callback([arguments, &console] { run_submit(*arguments, console); });
 }
 
 }  // namespace weir::cli

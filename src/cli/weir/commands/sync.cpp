@@ -8,11 +8,12 @@ namespace weir::cli {
 namespace {
 
 constexpr char kExamples[] =
-    R"(Local edits are kept. If one would be overwritten, nothing changes and the paths are listed.
+    R"(Local edits are kept, and unsubmitted commits move on top of the latest work. If the server has
+changed one of their files, nothing changes and the paths are listed.
 
 Examples:
-  weir sync                   fast-forward the current branch
-  weir sync release           switch to a branch and fast-forward it
+  weir sync                   update the current branch
+  weir sync release           switch to a branch and update it
   weir sync v2.1              detach HEAD at a tag or a commit id
   weir sync --profile audio   also change what is checked out
   weir sync --no-fetch main   offline, after 'weir hydrate'
@@ -55,6 +56,10 @@ void add_sync_command(CLI::App& app, Console& console) {
                      "End at the server's value. Discards edits, local commits of the branch, "
                      "stopped operations and Git's lock files, and runs no hooks")
           ->excludes(no_fetch);
+  command
+      ->add_flag("--drop-removed", arguments->sync.checkout.drops_removed_commits,
+                 "Leave out the commits that a force-push has removed, and keep your own")
+      ->excludes(force, no_fetch);
   CLI::Option* clean = command
                            ->add_flag("--clean", arguments->cleans,
                                       "Also remove the untracked files that are not ignored")

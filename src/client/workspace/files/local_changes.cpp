@@ -66,15 +66,42 @@ std::vector<std::string> list_staged_paths(const git::ObjectSource& objects,
   return sort_paths(paths);
 }
 
-bool has_file_monitor(const Config& config) {
+enum class MonitorKind : uint8_t { none, builtin, hook };
+
+MonitorKind get_monitor_kind(const Config& config) {
   const std::string monitor = config.get_string("core.fsmonitor").value_or("");
-  return !monitor.empty() && try_parse_config_bool(monitor) != false;
+  const std::optional<bool> is_enabled = monitor.empty() ? false : try_parse_config_bool(monitor);
+  if (!is_enabled) {
+    return MonitorKind::hook;
+  }
+  return *is_enabled ? MonitorKind::builtin : MonitorKind::none;
+}
+
+// Returns the records of `paths`, and those of the sparse directories above them.
+std::vector<IndexRecord> select_records(const EncodedIndex& index,
+                                        const std::set<std::string>& paths) {
+  std::vector<const IndexRecord*> selected;
+  for (const std::string& path : paths) {
+    const IndexRecord* record = index.find(path);
+    for (auto prefix = get_parent_prefix(path); record == nullptr && !prefix.empty();
+         prefix = get_parent_prefix(prefix)) {
+      record = index.find(prefix);
+    }
+    if (record != nullptr) {
+      selected.push_back(record);
+    }
+  }
+  sort_and_deduplicate(selected);
+  std::vector<IndexRecord> records;
+  std::ranges::transform(selected, std::back_inserter(records),
+                         [](const IndexRecord* record) { return *record; });
+  return records;
 }
 
 // Lists the paths that differ from the index. `git diff-files` would expand a sparse index, which
 // reads every tree outside the profile. The options override the settings of `git diff`.
-std::vector<std::string> list_changed_paths(const GitDirectory& directory,
-                                            const std::vector<std::string>& arguments) {
+std::vector<std::string> list_differing_files(const GitDirectory& directory,
+                                              const std::vector<std::string>& arguments) {
   GitCommand command{{"--literal-pathspecs", "-c", "diff.autoRefreshIndex=false", "-c",
                       "diff.ignoreSubmodules=untracked", "diff", "--name-only", "-z",
                       "--no-renames", "--no-relative", "-O/dev/null"}};
@@ -86,7 +113,7 @@ std::vector<std::string> list_changed_paths(const GitDirectory& directory,
 std::vector<IndexRecord> list_unproved_records(const GitDirectory& directory,
                                                const EncodedIndex& index) {
   const std::vector<std::string> changed =
-      list_changed_paths(directory, {"--ignore-submodules=dirty"});
+      list_differing_files(directory, {"--ignore-submodules=dirty"});
   const absl::flat_hash_set<std::string> paths(changed.begin(), changed.end());
   std::vector<IndexRecord> records;
   std::ranges::copy_if(index.records, std::back_inserter(records), [&](const IndexRecord& record) {
@@ -209,10 +236,15 @@ class FileScanner {
 }  // namespace
 
 LocalChanges find_local_changes(LocalRepository& repository, ObjectFetcher& fetcher,
-                                const EncodedIndex& index, FileCheck check) {
+                                const EncodedIndex& index, FileCheck check,
+                                const std::set<std::string>* paths) {
   const FetchingReader objects(repository, fetcher);
   FileScanner scanner(repository, index, check);
-  if (check != FileCheck::by_content && has_file_monitor(repository.get_config())) {
+  const MonitorKind monitor = get_monitor_kind(repository.get_config());
+  // The hook of a mount spares the download of a file whose stat data proves nothing.
+  if (paths != nullptr && monitor != MonitorKind::hook) {
+    scanner.scan(objects, select_records(index, *paths));
+  } else if (check != FileCheck::by_content && monitor != MonitorKind::none) {
     scanner.scan(objects, list_unproved_records(repository.get_directory(), index));
   } else {
     scanner.scan(objects, index.records);
@@ -245,10 +277,10 @@ std::vector<std::string> LocalChanges::list_paths() const {
   return paths;
 }
 
-std::vector<std::string> list_uncommitted_paths(LocalRepository& repository,
-                                                ObjectFetcher& fetcher) {
+std::vector<std::string> list_uncommitted_paths(LocalRepository& repository, ObjectFetcher& fetcher,
+                                                const std::set<std::string>* paths) {
   const auto index = EncodedIndex::read(repository.get_index_path(), repository.get_algorithm());
-  return find_local_changes(repository, fetcher, index, FileCheck::by_stat_despite_flags)
+  return find_local_changes(repository, fetcher, index, FileCheck::by_stat_despite_flags, paths)
       .list_paths();
 }
 
@@ -258,7 +290,7 @@ void add_changed_submodules(const LocalRepository& repository, LocalChanges& cha
   }
   std::vector<std::string> arguments = {"--diff-filter=M", "--"};
   std::ranges::copy(changes.submodules, std::back_inserter(arguments));
-  std::ranges::copy(list_changed_paths(repository.get_directory(), arguments),
+  std::ranges::copy(list_differing_files(repository.get_directory(), arguments),
                     std::back_inserter(changes.modified));
   sort_and_deduplicate(changes.modified);
 }

@@ -2,6 +2,8 @@
 
 #pragma once
 
+#include <set>
+
 #include "client/fetch/object_fetcher.h"
 #include "client/workspace/index/encoded_index.h"
 
@@ -34,12 +36,14 @@ enum class FileCheck : uint8_t {
   by_content,
 };
 
+// If `paths` is set, the other files of the working tree need not be compared.
 LocalChanges find_local_changes(LocalRepository& repository, ObjectFetcher& fetcher,
-                                const EncodedIndex& index, FileCheck check);
+                                const EncodedIndex& index, FileCheck check,
+                                const std::set<std::string>* paths = nullptr);
 
 // The paths whose staged or working version differs from HEAD, whatever their flags say.
-std::vector<std::string> list_uncommitted_paths(LocalRepository& repository,
-                                                ObjectFetcher& fetcher);
+std::vector<std::string> list_uncommitted_paths(LocalRepository& repository, ObjectFetcher& fetcher,
+                                                const std::set<std::string>* paths = nullptr);
 
 // Adds to `changes.modified` each submodule that is at another commit or has an edit.
 void add_changed_submodules(const LocalRepository& repository, LocalChanges& changes);

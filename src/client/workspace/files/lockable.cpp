@@ -103,9 +103,12 @@ void record_held_locks(LocalRepository& repository, std::span<const std::string>
     content.append(path).push_back('\0');
   }
   lock.replace_file(get_record_path(directory), content);
+  apply_lockable_modes(repository, paths);
+}
 
+void apply_lockable_modes(LocalRepository& repository, std::span<const std::string> paths) {
   const WorkingDirectory tree(repository);
-  const auto index = EncodedIndex::read(repository.get_index_path(), directory.algorithm);
+  const auto index = EncodedIndex::read(repository.get_index_path(), repository.get_algorithm());
   const Attributes attributes = tree.get_checkin_attributes(index);
   const LockablePolicy policy(repository);
   for (const std::string& path : paths) {

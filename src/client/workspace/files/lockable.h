@@ -35,6 +35,9 @@ class LockablePolicy {
 void record_held_locks(LocalRepository& repository, std::span<const std::string> paths,
                        bool is_held);
 
+// Makes the lockable files among `paths` writable if the user holds their lock, or else read-only.
+void apply_lockable_modes(LocalRepository& repository, std::span<const std::string> paths);
+
 // Sets or clears the write permissions of the regular file at `path`, if there is one. To make
 // another user's file writable, it replaces the file with a copy. Returns false if such
 // a file stays writable, since a copy of it could miss a write.

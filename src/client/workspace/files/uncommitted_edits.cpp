@@ -31,7 +31,7 @@ std::vector<git::ObjectId> read_parents(LocalRepository& repository, const git::
 Paths list_uncommitted_edits(LocalRepository& repository, ObjectFetcher& fetcher,
                              const Paths& paths) {
   Paths edited_paths;
-  std::ranges::set_intersection(list_uncommitted_paths(repository, fetcher), paths,
+  std::ranges::set_intersection(list_uncommitted_paths(repository, fetcher, &paths), paths,
                                 std::inserter(edited_paths, edited_paths.end()));
   const git::ObjectId zero_id(repository.get_algorithm());
   const Paths tracked_paths =

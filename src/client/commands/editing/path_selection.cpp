@@ -1,0 +1,84 @@
+#include "client/commands/editing/path_selection.h"
+
+#include "client/commands/lock_patterns.h"
+#include "client/store/paths.h"
+#include "git/object_walk.h"
+#include "git/patterns.h"
+#include "platform/directory.h"
+#include "util/algorithm.h"
+
+namespace weir::client {
+namespace {
+
+// Returns `path`, each directory above it, and the root.
+std::vector<std::string_view> list_enclosing_paths(std::string_view path) {
+  std::vector<std::string_view> paths = {path};
+  while (!paths.back().empty()) {
+    paths.push_back(strip_trailing_slash(get_parent_prefix(paths.back())));
+  }
+  return paths;
+}
+
+}  // namespace
+
+PathSelection::PathSelection(LocalRepository& repository, ObjectFetcher& fetcher,
+                             const std::vector<std::string>& patterns) {
+  const FetchingReader objects(repository, fetcher);
+  const Directory root = Directory::open_root(repository.get_directory().work_tree);
+  const std::optional<git::ObjectId> head = repository.read_head().commit;
+  for (const std::string& pattern : patterns) {
+    if (!pattern.empty() && !root.get_status_below(pattern) &&
+        !(head && git::find_path(objects, git::peel_to_tree(objects, *head), pattern))) {
+      absent_patterns_.insert(pattern);
+    }
+    if (is_glob(pattern) && absent_patterns_.contains(pattern)) {
+      globs_.push_back(pattern);
+    } else {
+      literals_.insert(pattern);
+    }
+  }
+}
+
+bool PathSelection::contains(std::string_view path) const {
+  return std::ranges::any_of(list_enclosing_paths(path),
+                             [&](std::string_view name) { return literals_.contains(name); }) ||
+         std::ranges::any_of(globs_, [&](const std::string& glob) {
+           return glob == path || git::match_glob(glob, path);
+         });
+}
+
+std::vector<std::string> PathSelection::list_roots() const {
+  std::vector<std::string> roots(literals_.begin(), literals_.end());
+  std::ranges::transform(globs_, std::back_inserter(roots), get_literal_directory);
+  sort_and_deduplicate(roots);
+  return roots;
+}
+
+std::vector<std::string> PathSelection::list_unmatched_patterns(
+    const std::vector<std::string>& paths) const {
+  auto literals = literals_;
+  std::vector<std::string> patterns = globs_;
+  for (const std::string& path : paths) {
+    for (const std::string_view name : list_enclosing_paths(path)) {
+      literals.erase(std::string(name));
+    }
+    std::erase_if(patterns, [&](const std::string& glob) {
+      return glob == path || git::match_glob(glob, path);
+    });
+  }
+  patterns.insert(patterns.end(), literals.begin(), literals.end());
+  return patterns;
+}
+
+void PathSelection::check_patterns_exist(const std::vector<std::string>& paths,
+                                         std::string_view consequence) const {
+  std::vector<std::string> patterns = list_unmatched_patterns(paths);
+  std::erase_if(patterns,
+                [&](const std::string& text) { return !absent_patterns_.contains(text); });
+  if (!patterns.empty()) {
+    throw Error(ErrorCode::not_found, "{}: these match no changed file:{}", consequence,
+                format_list(patterns));
+  }
+}
+
+}  // namespace weir::client

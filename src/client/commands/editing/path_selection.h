@@ -1,0 +1,31 @@
+#pragma once
+
+#include <set>
+
+#include "client/fetch/object_fetcher.h"
+
+namespace weir::client {
+
+// The files, directories and globs that a user has named, as paths from the root.
+class PathSelection {
+ public:
+  // A pattern is a glob only if no entry of HEAD or of the working tree has that name.
+  PathSelection(LocalRepository& repository, ObjectFetcher& fetcher,
+                const std::vector<std::string>& patterns);
+
+  bool contains(std::string_view path) const;
+  // Literal paths at or below which every selected file is. "" is the root.
+  std::vector<std::string> list_roots() const;
+  // The patterns that select none of `paths`.
+  std::vector<std::string> list_unmatched_patterns(const std::vector<std::string>& paths) const;
+  // Throws not_found, with `consequence` in the message, for those of them that name no entry.
+  void check_patterns_exist(const std::vector<std::string>& paths,
+                            std::string_view consequence) const;
+
+ private:
+  std::set<std::string, std::less<>> literals_;
+  std::vector<std::string> globs_;
+  std::set<std::string> absent_patterns_;
+};
+
+}  // namespace weir::client

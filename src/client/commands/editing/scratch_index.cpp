@@ -1,0 +1,123 @@
+#include "client/commands/editing/scratch_index.h"
+
+#include <set>
+
+#include "client/store/git_command.h"
+#include "client/store/paths.h"
+#include "client/workspace/index/index.h"
+#include "platform/directory.h"
+
+namespace weir::client {
+namespace {
+
+// The destructor removes the file. The next one replaces that of a killed process.
+class ScratchIndex {
+ public:
+  // It has the entries of `paths`, and of the attribute files that apply to them.
+  ScratchIndex(LocalRepository& repository, const std::vector<std::string>& paths)
+      : directory_(repository.get_directory()), path_(directory_.git_dir / "weir-scratch-index") {
+    const auto index = EncodedIndex::read(repository.get_index_path(), directory_.algorithm);
+    std::set<std::string> copied_paths(paths.begin(), paths.end());
+    for (const std::string& path : paths) {
+      input_.append(path).push_back('\0');
+      std::string_view prefix = path;
+      do {
+        prefix = get_parent_prefix(prefix);
+      } while (copied_paths.insert(std::string(prefix) + ".gitattributes").second &&
+               !prefix.empty());
+    }
+    Index scratch;
+    for (const std::string& path : copied_paths) {
+      if (const IndexRecord* record = index.find(path)) {
+        scratch.entries.push_back(
+            {.path = path, .id = record->get_id(), .mode = record->get_mode()});
+      }
+    }
+    remove_file(Path(path_) += ".lock");
+    write_file(path_, scratch.encode(directory_.algorithm));
+  }
+  ScratchIndex(ScratchIndex&&) = delete;
+  ~ScratchIndex() { try_remove_file(path_); }
+
+  // Runs a Git command that reads the paths from its standard input.
+  void run_git_on_paths(const std::vector<std::string>& arguments) const {
+    GitCommand command{.input = input_, .added_environment = {"GIT_INDEX_FILE=" + path_.string()}};
+    for (const std::string key : {"core.fsmonitor", "core.ignoreStat", "core.sparseCheckout",
+                                  "core.splitIndex", "core.untrackedCache", "index.sparse"}) {
+      command.arguments.push_back("-c");
+      command.arguments.push_back(key + "=false");
+    }
+    std::ranges::copy(arguments, std::back_inserter(command.arguments));
+    command.arguments.insert(command.arguments.end(), {"-z", "--stdin"});
+    run_git(directory_, command);
+  }
+
+  std::vector<IndexEntry> read_entries() const {
+    return read_index(path_, directory_.algorithm).entries;
+  }
+
+ private:
+  const GitDirectory& directory_;
+  const Path path_;
+  Bytes input_;
+};
+
+}  // namespace
+
+IndexEdits store_files(LocalRepository& repository, const std::vector<std::string>& paths) {
+  const Directory root = Directory::open_root(repository.get_directory().work_tree);
+  IndexEdits edits;
+  std::vector<std::string> present_paths;
+  for (const std::string& path : paths) {
+    edits[path] = std::nullopt;
+    if (const auto status = root.get_status_below(path); status && !status->is_directory()) {
+      present_paths.push_back(path);
+    }
+  }
+  if (present_paths.empty()) {
+    return edits;
+  }
+  const int64_t start_seconds = get_current_file_time().seconds;
+  const ScratchIndex index(repository, present_paths);
+  index.run_git_on_paths({"update-index", "--add", "--remove"});
+  for (IndexEntry& entry : index.read_entries()) {
+    if (!std::ranges::binary_search(present_paths, entry.path)) {
+      continue;
+    }
+    // A save in the second in which Git read the file may have left the stat data as it is.
+    const std::optional<FileStatus> status = root.get_status_below(entry.path);
+    if (!status || status->change_time.seconds >= start_seconds) {
+      entry.stat = {};
+    }
+    std::optional<IndexEntry>& edit = edits.at(entry.path);
+    edit = std::move(entry);
+  }
+  repository.get_objects().refresh();
+  return edits;
+}
+
+std::vector<std::string> write_absent_files(LocalRepository& repository,
+                                            const git::TreeEdits& versions) {
+  const Directory root = Directory::open_root(repository.get_directory().work_tree);
+  std::vector<std::string> absent_paths;
+  std::vector<std::string> occupied_paths;
+  for (const auto& [path, version] : versions) {
+    if (version) {
+      (root.get_status_below(path) ? occupied_paths : absent_paths).push_back(path);
+    }
+  }
+  if (absent_paths.empty()) {
+    return occupied_paths;
+  }
+  ScratchIndex(repository, absent_paths).run_git_on_paths({"checkout-index"});
+  run_syncs(absent_paths.size(), [&](size_t index) {
+    const std::string& path = absent_paths[index];
+    if (const std::optional<Directory> directory = root.open_below(get_parent_prefix(path))) {
+      directory->sync_file(std::string(get_base_name(path)).c_str());
+      directory->sync();
+    }
+  });
+  return occupied_paths;
+}
+
+}  // namespace weir::client

@@ -1,0 +1,113 @@
+#include "client/commands/editing/submit_changes.h"
+
+#include "client/commands/editing/commit_creation.h"
+#include "client/commands/editing/path_selection.h"
+#include "client/commands/editing/revert.h"
+#include "client/commands/workspace_lock.h"
+#include "client/store/paths.h"
+#include "client/workspace/files/changed_paths.h"
+#include "client/workspace/history/unsubmitted_commits.h"
+#include "util/algorithm.h"
+#include "util/text.h"
+
+namespace weir::client {
+namespace {
+
+// Each is a push option, and so also an argument of `git push`.
+constexpr size_t kMaxNamedUnlockCount = 50;
+
+void check_none_ignored(const GitDirectory& directory, const std::vector<std::string>& patterns) {
+  Bytes input;
+  for (const std::string& pattern : patterns) {
+    if (!pattern.empty()) {
+      input.append("./").append(pattern).push_back('\0');
+    }
+  }
+  if (input.empty()) {
+    return;
+  }
+  const Bytes output = try_run_git(directory, {{"check-ignore", "-z", "--stdin"}, input}).output;
+  if (!output.empty()) {
+    throw Error(ErrorCode::invalid_input,
+                "nothing was submitted: the project ignores {}; to include it, run 'weir add "
+                "--force' on it first",
+                quote_text(output.substr(2, output.find('\0') - 2)));
+  }
+}
+
+std::vector<std::string> select_changed_paths(LocalRepository& repository, ObjectFetcher& fetcher,
+                                              const std::vector<std::string>& patterns) {
+  const PathSelection selection(repository, fetcher,
+                                patterns.empty() ? std::vector<std::string>{""} : patterns);
+  auto [paths, untracked_paths] =
+      list_changed_paths(repository.get_directory(), selection.list_roots());
+  std::ranges::move(untracked_paths, std::back_inserter(paths));
+  std::erase_if(paths, [&](const std::string& path) { return !selection.contains(path); });
+  sort_and_deduplicate(paths);
+  if (selection.list_unmatched_patterns(paths).empty()) {
+    return paths;
+  }
+  // The commit of a killed submit may have deleted a named file.
+  std::vector<std::string> known_paths = paths;
+  for (const auto& [path, version] :
+       list_base_versions(repository, fetcher, list_unsubmitted_commits(repository))) {
+    known_paths.push_back(path);
+  }
+  selection.check_patterns_exist(known_paths, "nothing was submitted");
+  check_none_ignored(repository.get_directory(), selection.list_unmatched_patterns(known_paths));
+  return paths;
+}
+
+// With the paths named, the push need not look at the user's other locks.
+void choose_released_locks(LocalRepository& repository, const std::vector<std::string>& paths,
+                           SubmitOptions& options) {
+  const auto has_line_feed = [](const std::string& path) { return path.find('\n') != path.npos; };
+  if (!paths.empty() && paths.size() <= kMaxNamedUnlockCount &&
+      std::ranges::none_of(paths, has_line_feed) &&
+      list_unsubmitted_commits(repository).ids.size() == 1) {
+    options.unlocked_paths = paths;
+  }
+  options.unlocks_edited_files = options.unlocked_paths.empty();
+}
+
+}  // namespace
+
+SubmittedChanges submit_changes(LocalRepository& repository, ObjectFetcher& fetcher,
+                                const ChangeSubmission& submission, SubmitOptions options) {
+  const std::string message = clean_commit_message(submission.message);
+  std::optional<WorkspaceLock> lock(std::in_place, repository, fetcher);
+  const Head old_head = repository.read_head();
+  const std::string branch = choose_submit_branch(repository, old_head, options.branch);
+  check_no_interrupted_revert(repository.get_directory());
+  SubmittedChanges result{
+      .paths = commit_files(repository, fetcher,
+                            select_changed_paths(repository, fetcher, submission.patterns), message,
+                            options.skips_hook)};
+  const Head head = repository.read_head();
+  lock.reset();
+  if (!submission.keeps_locks) {
+    choose_released_locks(repository, result.paths, options);
+  }
+  try {
+    result.summary = land_commit(repository, fetcher, branch, *head.commit, options);
+  } catch (const Error& error) {
+    if (head == old_head) {
+      throw;
+    }
+    if (error.get_code() != ErrorCode::conflict) {
+      throw Error(error.get_code(),
+                  "{}\nYour changes are committed. To finish, run the same command again.",
+                  error.what());
+    }
+    lock.emplace(repository, fetcher);
+    reset_head(repository, head, *old_head.commit, "weir submit: refused");
+    throw Error(ErrorCode::conflict,
+                "{}\nYour files are as you left them. 'weir revert PATH' gives up the edit of one, "
+                "and keeps a copy.",
+                error.what());
+  }
+  finish_submit(repository, fetcher, head, result.summary);
+  return result;
+}
+
+}  // namespace weir::client

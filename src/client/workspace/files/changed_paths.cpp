@@ -1,0 +1,67 @@
+#include "client/workspace/files/changed_paths.h"
+
+#include <absl/strings/str_split.h>
+
+#include <numeric>
+
+#include "client/store/git_command.h"
+#include "util/algorithm.h"
+
+namespace weir::client {
+namespace {
+
+// Windows limits a command line to 32,767 characters.
+constexpr size_t kMaxPathspecBytes = 16 * kKibibyte;
+
+bool fits_command_line(const std::vector<std::string>& paths) {
+  const auto add_size = [](size_t size, const std::string& path) { return size + path.size() + 3; };
+  return std::accumulate(paths.begin(), paths.end(), size_t{0}, add_size) <= kMaxPathspecBytes;
+}
+
+// An untracked directory that is listed as one path ends with '/'.
+StatusPaths run_status(const GitDirectory& directory, const std::vector<std::string>& pathspecs,
+                       bool lists_every_file) {
+  GitCommand command{{"--literal-pathspecs", "status", "--porcelain", "-z", "--no-renames",
+                      "--ignore-submodules=all", lists_every_file ? "-uall" : "-unormal", "--"}};
+  std::ranges::copy(pathspecs, std::back_inserter(command.arguments));
+  // Only a scan of everything saves what it has learnt, which makes the next one faster.
+  if (!pathspecs.empty()) {
+    command.added_environment = {"GIT_OPTIONAL_LOCKS=0"};
+  }
+  const Bytes output = run_git(directory, command);
+  constexpr size_t kPathOffset = 3;  // After two status letters and a space.
+  StatusPaths paths;
+  for (const absl::string_view line : absl::StrSplit(output, '\0', absl::SkipEmpty())) {
+    (line.front() == '?' ? paths.untracked : paths.tracked).emplace_back(line.substr(kPathOffset));
+  }
+  return paths;
+}
+
+bool is_directory_path(const std::string& path) {
+  return path.ends_with('/');
+}
+
+}  // namespace
+
+StatusPaths list_changed_paths(const GitDirectory& directory,
+                               const std::vector<std::string>& paths) {
+  const bool is_whole_tree = std::ranges::count(paths, "") > 0 || !fits_command_line(paths);
+  // Git's untracked cache serves only a status that lists a new directory as one path.
+  StatusPaths changes =
+      run_status(directory, is_whole_tree ? std::vector<std::string>() : paths, !is_whole_tree);
+  std::vector<std::string> directories;
+  std::ranges::copy_if(changes.untracked, std::back_inserter(directories), is_directory_path);
+  if (is_whole_tree && !directories.empty()) {
+    if (!fits_command_line(directories)) {
+      directories.clear();
+    }
+    std::ranges::move(run_status(directory, directories, /*lists_every_file=*/true).untracked,
+                      std::back_inserter(changes.untracked));
+  }
+  std::erase_if(changes.untracked, is_directory_path);
+  sort_and_deduplicate(changes.tracked);
+  sort_and_deduplicate(changes.untracked);
+  return changes;
+}
+
+}  // namespace weir::client

@@ -1,0 +1,20 @@
+// Asks `git status` which files have a change, so that Git's ignore rules and caches apply.
+
+#pragma once
+
+#include "client/store/git_directory.h"
+
+namespace weir::client {
+
+// Sorted paths. Submodules and nested repositories are left out.
+struct StatusPaths {
+  std::vector<std::string> tracked;    // The staged or the working version differs from HEAD.
+  std::vector<std::string> untracked;  // Those that are not ignored.
+};
+
+// Looks at and below the literal `paths`, where "" is the root. With few paths, its cost does not
+// follow the number of files. The result may have other paths too.
+StatusPaths list_changed_paths(const GitDirectory& directory,
+                               const std::vector<std::string>& paths);
+
+}  // namespace weir::client
