@@ -118,6 +118,7 @@ later one supersedes says so at its top.
 - [The remote helper](remote-helper.md)
 - [Prefetch](prefetch.md)
 - [Changed-path filters](changed-path-filters.md)
+- [A path's history on the server](path-history.md)
 - [Timing every feature beside Git](feature-sweep.md)
 
 ## Large files, locks and submits

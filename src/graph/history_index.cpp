@@ -14,6 +14,8 @@ namespace {
 constexpr uint64_t kSparseMatcherCacheBytes = 256 * kMebibyte;
 // At 2 million commits a checkpoint has up to 4 MB.
 constexpr uint64_t kCheckpointCacheBytes = 128 * kMebibyte;
+// At 2 million commits the state of a path's log has 250 KB.
+constexpr uint64_t kPathLogCacheBytes = 32 * kMebibyte;
 
 // A restart indexes fewer unsaved commits than this again, which takes a fraction of a second.
 constexpr CommitPosition kMinUnsavedCommitCount = 256;
@@ -38,6 +40,8 @@ HistoryIndex::HistoryIndex(Path file_path)
     : graph_({.directory = file_path.parent_path()}),
       sparse_matchers_(kSparseMatcherCacheBytes, 1),
       checkpoints_(kCheckpointCacheBytes, 1),
+      path_index_(graph_, file_path.parent_path() / "path-index"),
+      path_log_checkpoints_(kPathLogCacheBytes, 1),
       file_(std::move(file_path)) {}
 
 void HistoryIndex::load(const storage::ObjectReader& reader) {

@@ -3,10 +3,12 @@
 #include <stop_token>
 
 #include "graph/index/index_file.h"
+#include "graph/index/path_index.h"
 #include "graph/index/sparse_matcher.h"
 #include "graph/index/tag_index.h"
 #include "graph/query/commit_walk.h"
 #include "graph/query/first_parent_index.h"
+#include "graph/query/path_log.h"
 #include "graph/query/selection_checkpoint.h"
 
 namespace weir::graph {
@@ -53,6 +55,8 @@ class HistoryIndex {
 
   SelectionCheckpoints& get_checkpoints() { return checkpoints_; }
   FirstParentIndex& get_first_parents() { return first_parents_; }
+  PathIndex& get_path_index() { return path_index_; }
+  PathLogCheckpoints& get_path_log_checkpoints() { return path_log_checkpoints_; }
   TagIndex& get_tags() { return tags_; }
   const CommitGraph& get_graph() const { return graph_; }
   const PathTable& get_paths() const { return paths_; }
@@ -66,6 +70,8 @@ class HistoryIndex {
   TagIndex tags_;
   LruCache<Ordinal, SparseMatcher> sparse_matchers_;
   SelectionCheckpoints checkpoints_;
+  PathIndex path_index_;
+  PathLogCheckpoints path_log_checkpoints_;
 
   std::mutex write_mutex_;  // Serialises changes of `paths_` and `graph_`; guards the fields below.
   IndexFile file_;

@@ -26,6 +26,7 @@ void add_submit_command(CLI::App& app, Console& console);
 void add_editing_commands(CLI::App& app, Console& console);
 void add_watch_command(CLI::App& app, Console& console);
 void add_cat_command(CLI::App& app, Console& console);
+void add_history_commands(CLI::App& app, Console& console);
 void add_status_command(CLI::App& app, Console& console);
 void add_verify_command(CLI::App& app, Console& console);
 void add_profile_command(CLI::App& app, Console& console);

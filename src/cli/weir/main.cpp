@@ -24,6 +24,7 @@ void add_commands(CLI::App& app, Console& console) {
   add_editing_commands(app, console);
   add_watch_command(app, console);
   add_cat_command(app, console);
+  add_history_commands(app, console);
   add_status_command(app, console);
   add_verify_command(app, console);
   add_profile_command(app, console);

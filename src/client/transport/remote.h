@@ -37,7 +37,7 @@ struct RemoteRequest {
   // For stream(): replaces the default, for a request whose response starts late.
   std::optional<Milliseconds> stall_timeout;
   Deadline deadline = Deadline::max();  // For all attempts together.
-  // If set, `endpoint` is a service of Git's smart HTTP protocol, directly below the repository.
+  // If set, `endpoint` is directly below the repository, like a service of Git's protocol.
   bool is_git_service = false;
   net::Headers headers;
   // For stream(): if set, only the nodes with these URLs are asked. It throws unavailable at once

@@ -5,11 +5,10 @@
 #include <algorithm>
 #include <array>
 
+#include "git/similarity.h"
+
 namespace weir::server {
 namespace {
-
-// Git calls a file binary if it has a NUL among this many first bytes.
-constexpr size_t kBinaryProbeBytes = 8000;
 
 using ImageType = std::pair<std::string_view, std::string_view>;
 
@@ -29,10 +28,6 @@ constexpr auto kImageTypes = std::to_array<ImageType>({
 
 }  // namespace
 
-bool is_binary_content(std::string_view content) {
-  return content.substr(0, kBinaryProbeBytes).find('\0') != std::string_view::npos;
-}
-
 std::string_view choose_content_type(std::string_view path, std::optional<std::string_view> start) {
   const std::string lower_case_path = absl::AsciiStrToLower(std::string(path));
   const auto* image_type = std::ranges::find_if(
@@ -40,7 +35,7 @@ std::string_view choose_content_type(std::string_view path, std::optional<std::s
   if (image_type != kImageTypes.end()) {
     return image_type->second;
   }
-  return start && !is_binary_content(*start) ? net::kTextContentType : net::kBinaryContentType;
+  return start && !git::is_binary_content(*start) ? net::kTextContentType : net::kBinaryContentType;
 }
 
 void set_user_content_headers(bool is_immutable, net::Headers& headers) {

@@ -7,9 +7,6 @@
 
 namespace weir::server {
 
-// As Git decides.
-bool is_binary_content(std::string_view content);
-
 // Returns the type of a picture by the extension of `path`. Any other file,
 // HTML and JavaScript included, is plain text or binary by its first bytes, as Git decides. `start`
 // is nullopt for a file that is too large to show as text.

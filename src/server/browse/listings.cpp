@@ -2,6 +2,7 @@
 
 #include "git/commit.h"
 #include "git/tree_diff.h"
+#include "server/browse/renames.h"
 #include "util/cancellation_check.h"
 #include "util/text.h"
 
@@ -56,25 +57,31 @@ json describe_entry(const RevisionReader& revision, const git::TreeEntry* entry)
           {"size", entry->is_blob() ? json(revision.get_blob_info(entry->id).size) : json()}};
 }
 
-json describe_person(std::string_view header_value) {
-  const git::Person person = git::parse_person(header_value);
-  return {{"name", person.name}, {"email", person.email}, {"unix_time", person.unix_time}};
-}
-
 // Git sorts a directory as its name and a slash.
 std::string make_sort_key(std::string_view path, bool is_directory) {
   return fmt::format("{}{}", path, is_directory ? "/" : "");
 }
 
-git::ObjectId get_commit_id(const RevisionReader& revision) {
-  const git::PeeledObject object = git::peel_tags(revision.get_objects(), revision.get_id());
-  if (object.type != git::ObjectType::commit) {
-    throw Error(ErrorCode::not_found, "{} is not a commit", revision.get_id());
+json describe_commit(git::HashAlgorithm algorithm, const git::ObjectId& id, ByteView content) {
+  const git::Commit commit = git::parse_commit(algorithm, content);
+  json parents = json::array();
+  for (const git::ObjectId& parent : commit.parents) {
+    parents.push_back(parent.to_hex());
   }
-  return object.id;
+  return {{"id", id.to_hex()},
+          {"tree", commit.tree.to_hex()},
+          {"parents", std::move(parents)},
+          {"author", describe_person(commit.author)},
+          {"committer", describe_person(commit.committer)},
+          {"message", commit.message}};
 }
 
 }  // namespace
+
+json describe_person(std::string_view header_value) {
+  const git::Person person = git::parse_person(header_value);
+  return {{"name", person.name}, {"email", person.email}, {"unix_time", person.unix_time}};
+}
 
 PageRequest PageRequest::parse(const net::Request& request) {
   PageRequest page;
@@ -122,7 +129,7 @@ json list_directory_page(const RevisionReader& revision, std::string_view path,
 json list_commit_page(const RevisionReader& revision, const PageRequest& page) {
   const git::ObjectSource& objects = revision.get_objects();
   std::optional<git::ObjectId> id =
-      page.cursor.empty() ? get_commit_id(revision)
+      page.cursor.empty() ? revision.get_commit_id()
                           : git::ObjectId::parse_hex(objects.get_algorithm(), page.cursor);
   if (objects.find_type(*id) != git::ObjectType::commit) {
     throw Error(ErrorCode::invalid_input, "cursor is not the next_cursor of a page of commits");
@@ -133,18 +140,57 @@ json list_commit_page(const RevisionReader& revision, const PageRequest& page) {
     if (!builder.reserve_item(id->to_hex(), content.size())) {
       break;
     }
+    builder.add_item(describe_commit(objects.get_algorithm(), *id, content));
     const git::Commit commit = git::parse_commit(objects.get_algorithm(), content);
-    json parents = json::array();
-    for (const git::ObjectId& parent : commit.parents) {
-      parents.push_back(parent.to_hex());
-    }
-    builder.add_item({{"id", id->to_hex()},
-                      {"tree", commit.tree.to_hex()},
-                      {"parents", std::move(parents)},
-                      {"author", describe_person(commit.author)},
-                      {"committer", describe_person(commit.committer)},
-                      {"message", commit.message}});
     id = commit.parents.empty() ? std::nullopt : std::optional(commit.parents.front());
+  }
+  return builder.take_page(revision);
+}
+
+json list_history_page(const RevisionReader& revision, std::string_view path, bool follows_renames,
+                       const PageRequest& page) {
+  constexpr std::array kChangeNames = {"added", "modified", "deleted", "renamed", "merged"};
+  // The cursor is a count of entries. The node that gave it may still have the walk's state.
+  const std::optional<uint64_t> start_index = page.cursor.empty() ? 0 : parse_unsigned(page.cursor);
+  if (!start_index) {
+    throw Error(ErrorCode::invalid_input, "cursor is not the next_cursor of a page of history");
+  }
+  const git::ObjectSource& objects = revision.get_objects();
+  const std::optional<git::PathEntry> current = git::find_path(objects, revision.get_tree(), path);
+  const graph::PathLogQuery query{
+      .start = revision.get_commit_position(),
+      .path = std::string(path.substr(0, path.find_last_not_of('/') + 1)),
+      .follows_renames = follows_renames && (!current || current->mode != git::kModeTree)};
+  graph::HistoryIndex& history = revision.get_history();
+  graph::PathLog log(revision.get_reader(), history.get_graph(), history.get_path_index(), query,
+                     std::bind_front(find_rename_source, std::cref(revision)));
+  const auto make_key = [&](uint64_t index) {
+    return std::tuple(query.start, query.path, query.follows_renames, index);
+  };
+  uint64_t index = 0;
+  if (const auto state = history.get_path_log_checkpoints().find(make_key(*start_index))) {
+    log.restore_state(*state);
+    index = *start_index;
+  }
+  PageBuilder builder(page);
+  for (; const graph::PathLogEntry* entry = log.peek_entry(); log.pop_entry(), ++index) {
+    if (index < *start_index) {
+      continue;
+    }
+    const git::ObjectId id =
+        revision.get_reader().get_id(history.get_graph().get_record(entry->commit).commit);
+    const Bytes content = objects.read(id, git::ObjectType::commit);
+    if (!builder.reserve_item(std::to_string(index), content.size() + entry->path.size())) {
+      history.get_path_log_checkpoints().insert(
+          make_key(index), std::make_shared<graph::PathLogState>(log.get_state()),
+          log.get_state().get_memory_bytes());
+      break;
+    }
+    json item = describe_commit(objects.get_algorithm(), id, content);
+    item["path"] = entry->path;
+    item["change"] = kChangeNames.at(static_cast<size_t>(entry->change));
+    item["old_path"] = entry->old_path.empty() ? json() : json(entry->old_path);
+    builder.add_item(std::move(item));
   }
   return builder.take_page(revision);
 }
@@ -174,7 +220,7 @@ json list_change_page(const RevisionReader& revision, const git::ObjectId& base_
 
 git::ObjectId find_parent_tree(const RevisionReader& revision) {
   const git::ObjectSource& objects = revision.get_objects();
-  const Bytes content = objects.read(get_commit_id(revision), git::ObjectType::commit);
+  const Bytes content = objects.read(revision.get_commit_id(), git::ObjectType::commit);
   const git::Commit commit = git::parse_commit(objects.get_algorithm(), content);
   return commit.parents.empty() ? git::ObjectId(objects.get_algorithm())
                                 : git::peel_to_tree(objects, commit.parents.front());

@@ -24,10 +24,17 @@ nlohmann::json list_directory_page(const RevisionReader& revision, std::string_v
                                    const PageRequest& page);
 nlohmann::json list_commit_page(const RevisionReader& revision, const PageRequest& page);
 
+// The commits that change `path`, which need not exist. A directory's renames are never followed.
+nlohmann::json list_history_page(const RevisionReader& revision, std::string_view path,
+                                 bool follows_renames, const PageRequest& page);
+
 // The files that differ from `base_tree`, which is zero for no tree. A page reads only the trees
 // that lead to its own files.
 nlohmann::json list_change_page(const RevisionReader& revision, const git::ObjectId& base_tree,
                                 const PageRequest& page);
+
+// `header_value` is the author or the committer of a commit.
+nlohmann::json describe_person(std::string_view header_value);
 
 // The tree of the revision's first parent, or zero if it has none.
 git::ObjectId find_parent_tree(const RevisionReader& revision);

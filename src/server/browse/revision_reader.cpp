@@ -72,6 +72,19 @@ RevisionReader::RevisionReader(RepositoryPointer repository, EdgeCache* edge_cac
       objects_(repository_->open_reader({&id, 1})),
       tree_(get_root_tree(objects_, id)) {}
 
+git::ObjectId RevisionReader::get_commit_id() const {
+  const git::PeeledObject object = git::peel_tags(objects_, id_);
+  if (object.type != git::ObjectType::commit) {
+    throw Error(ErrorCode::not_found, "{} is not a commit", id_);
+  }
+  return object.id;
+}
+
+graph::CommitPosition RevisionReader::get_commit_position() const {
+  const storage::Ordinal commit = get_reader().get_ordinal(get_commit_id());
+  return get_history().get_positions(get_reader(), {&commit, 1}).front();
+}
+
 git::PathEntry RevisionReader::get_entry(std::string_view path) const {
   const std::optional<git::PathEntry> entry = git::find_path(objects_, tree_, path);
   if (!entry) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "git/object_walk.h"
+#include "graph/history_index.h"
 #include "net/exchange.h"
 #include "server/edge/edge_cache.h"
 #include "server/repository/registry.h"
@@ -29,6 +30,14 @@ class RevisionReader {
   const git::ObjectId& get_id() const { return id_; }
   const git::ObjectId& get_tree() const { return tree_; }
   const git::ObjectSource& get_objects() const { return objects_; }
+  const storage::ObjectReader& get_reader() const { return objects_.get_reader(); }
+  graph::HistoryIndex& get_history() const { return repository_->get_history(); }
+  // Whether a blob may have to come from another node.
+  bool is_on_edge() const { return edge_cache_ != nullptr; }
+
+  // These throw not_found if the revision is a tree, or a tag of one.
+  git::ObjectId get_commit_id() const;
+  graph::CommitPosition get_commit_position() const;
 
   // Throws not_found.
   git::PathEntry get_entry(std::string_view path) const;

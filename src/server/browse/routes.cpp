@@ -3,6 +3,7 @@
 #include "git/profiles/named_profiles.h"
 #include "git/tree.h"
 #include "net/conditional_request.h"
+#include "server/browse/blame.h"
 #include "server/browse/content_headers.h"
 #include "server/browse/file_diff.h"
 #include "server/browse/listings.h"
@@ -108,6 +109,17 @@ struct BrowseQuery {
                      .get_tree()
                : find_parent_tree(revision);
   }
+
+  bool follows_renames() const {
+    const std::string_view value = request.parameters.contains("follow")
+                                       ? request.get_parameter("follow")
+                                       : std::string_view("true");
+    if (value != "true" && value != "false") {
+      throw Error(ErrorCode::invalid_input, "follow is {}; expected true or false",
+                  quote_text(value));
+    }
+    return value == "true";
+  }
 };
 
 struct JsonEndpoint {
@@ -116,7 +128,7 @@ struct JsonEndpoint {
   nlohmann::json (*answer_query)(const BrowseQuery& query);
 };
 
-constexpr std::array<JsonEndpoint, 4> kJsonEndpoints = {{
+constexpr std::array<JsonEndpoint, 6> kJsonEndpoints = {{
     {"tree", true,
      [](const BrowseQuery& query) {
        return list_directory_page(query.revision, query.path, PageRequest::parse(query.request));
@@ -134,6 +146,13 @@ constexpr std::array<JsonEndpoint, 4> kJsonEndpoints = {{
      [](const BrowseQuery& query) {
        return describe_file_diff(query.revision, query.get_base_tree(), query.path);
      }},
+    {"history", true,
+     [](const BrowseQuery& query) {
+       return list_history_page(query.revision, query.path, query.follows_renames(),
+                                PageRequest::parse(query.request));
+     }},
+    {"blame", true,
+     [](const BrowseQuery& query) { return describe_blame(query.revision, query.path); }},
 }};
 
 void serve_json(const BrowseRouteParts& parts, const JsonEndpoint& endpoint, net::Request& request,

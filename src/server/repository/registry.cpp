@@ -38,6 +38,8 @@ RepositoryRegistry::RepositoryRegistry(Path directory, replication::Replica& rep
       replica_(replica),
       supplier_(supplier),
       caches_(std::move(caches)),
+      path_task_("path indexing", kHistoryUpdateInterval,
+                 [this](const auto& stop_token) { extend_path_indexes(stop_token); }),
       history_task_("history indexing", kHistoryUpdateInterval,
                     [this](const auto& stop_token) { update_history_indexes(stop_token); }),
       chunk_task_("chunk indexing", kChunkIndexInterval,
@@ -191,6 +193,21 @@ void RepositoryRegistry::maintain_chunk_indexes(const std::stop_token& stop_toke
   }
 }
 
+void RepositoryRegistry::extend_path_indexes(const std::stop_token& stop_token) {
+  if (!is_indexed_) {
+    return;
+  }
+  for (const RepositoryPointer& repository : list_repositories()) {
+    try {
+      while (!stop_token.stop_requested() && repository->extend_path_index()) {
+      }
+    } catch (const Error& error) {
+      spdlog::warn("the path index of repository {} is not extended: {}", repository->get_name(),
+                   error.what());
+    }
+  }
+}
+
 void RepositoryRegistry::update_history_indexes(const std::stop_token& stop_token) {
   const bool was_loaded = is_loaded_;
   for (const RepositoryPointer& repository : list_repositories()) {
@@ -205,6 +222,7 @@ void RepositoryRegistry::update_history_indexes(const std::stop_token& stop_toke
     }
   }
   is_indexed_ = was_loaded;
+  path_task_.wake();
 }
 
 }  // namespace weir::server

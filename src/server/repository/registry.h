@@ -49,6 +49,7 @@ class RepositoryRegistry {
   void remove_erased_directories();
   bool is_open(replication::RepositoryId id);
   void update_history_indexes(const std::stop_token& stop_token);
+  void extend_path_indexes(const std::stop_token& stop_token);
   void maintain_chunk_indexes(const std::stop_token& stop_token);
 
   const Path directory_;
@@ -65,6 +66,7 @@ class RepositoryRegistry {
   bool has_started_ = false;
   std::map<replication::RepositoryId, Deadline> retry_deadlines_;  // Of catalogs that failed.
 
+  PeriodicTask path_task_;
   PeriodicTask history_task_;
   PeriodicTask chunk_task_;
   PeriodicTask catalog_task_;

@@ -190,6 +190,10 @@ void Repository::update_history(const std::stop_token& stop_token) {
   is_warm_ = is_warm_ || has_segments;
 }
 
+bool Repository::extend_path_index() {
+  return is_warm_ && history_->get_path_index().extend(objects_.open_reader());
+}
+
 SegmentTotals Repository::count_segments(const replication::State& state) const {
   replication::CatalogCursor catalog = get_applied_catalog();
   catalog.move_to(state);

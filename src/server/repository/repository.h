@@ -116,6 +116,8 @@ class Repository : public std::enable_shared_from_this<Repository>, public stora
 
   // Extends the history index to the object database, and the branch index to the refs.
   void update_history(const std::stop_token& stop_token);
+  // As graph::PathIndex::extend().
+  bool extend_path_index();
   // Whether the repository has segments, and this process has not yet loaded and indexed them.
   bool is_cold() const { return !is_warm_ && get_latest_record().last_segment_index != 0; }
 

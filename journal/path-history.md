@@ -1,0 +1,1 @@
+# A path's history on the server
