@@ -42,3 +42,6 @@ Two two-core VMs with 8 GB and 15 agents each, preset `full`. The file system is
 - New files cost more than they save. Delayed allocation would merge their writes, but freeing the old inodes took 16% of the samples and creating new ones 12%, and the machine was idle for 12%.
 
 Not tried: multi-buffer SHA-1, kernel TLS, `O_DIRECT`, and running a machine's agents one after another. Nobody but its author has tried to make this floor faster yet.
+
+## A second author's attempt
+**Question.** Can the floor be made faster where it binds, with 15 cold trees on two cores? A quarter of those samples are page reclaim and writeback, which this machine's memory cannot show. Four agent machines.
