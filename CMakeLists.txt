@@ -43,6 +43,7 @@ if(WEIR_BUILD_TESTS)
   foreach(library util platform git net wire storage graph replication server client)
     weir_add_unit_tests(${library})
   endforeach()
+  target_link_libraries(server_test PRIVATE weir_client)  # For the simulation of the swarm.
   add_library(fault_injection MODULE tests/support/fault_injection/fault_injection.cpp
                                      tests/support/fault_injection/detach_log.cpp
                                      tests/support/fault_injection/sha1_alias.cpp)

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "util/codec.h"
 #include "util/error.h"
 
 namespace weir::wire {
@@ -34,11 +35,47 @@ bool is_signed_by_node(const proto::SwarmTrust& trust, ByteView header, std::str
                             header.substr(kVersion.size() + kKeyBytes, kSignatureBytes));
 }
 
-Bytes describe_piece(uint64_t repository_id, ByteView piece_id, ByteView content) {
-  return fmt::format("{} {}{}", repository_id, piece_id, compute_sha256(content));
+Bytes describe_piece(uint64_t repository_id, ByteView piece_id, ByteView content_digest) {
+  return fmt::format("{} {}{}", repository_id, piece_id, content_digest);
 }
 
 }  // namespace
+
+Bytes PieceFrame::encode() const {
+  Bytes bytes;
+  Encoder(bytes).write_fixed(index);
+  Encoder(bytes).write_fixed(size);
+  return bytes;
+}
+
+std::optional<PieceFrame> PieceFrame::read(Source& source, size_t min_index, size_t piece_count) {
+  Bytes bytes(kEncodedBytes, '\0');
+  bytes.resize(read_fully(source, bytes));
+  if (bytes.empty()) {
+    return std::nullopt;
+  }
+  Decoder decoder(bytes, "frame of a piece", ErrorCode::corruption);
+  const PieceFrame frame{.index = decoder.read_fixed<uint8_t>(),
+                         .size = decoder.read_fixed<uint32_t>()};
+  if (frame.index < min_index || frame.index >= piece_count ||
+      frame.size > kHeaderBytes + kMaxPieceBytes) {
+    decoder.fail(fmt::format("index {} or size {} is out of range", frame.index, frame.size));
+  }
+  return frame;
+}
+
+void PieceVerifier::write(ByteView data) {
+  const ByteView header_part = data.substr(0, kHeaderBytes - header_.size());
+  header_.append(header_part);
+  hasher_.write(data.substr(header_part.size()));
+}
+
+bool PieceVerifier::is_valid(const proto::SwarmTrust& trust, ByteView piece_id) const {
+  const git::ObjectId digest = hasher_.finish();
+  return has_header(header_) &&
+         is_signed_by_node(trust, header_, kPiecePurpose,
+                           describe_piece(trust.repository_id(), piece_id, digest.get_bytes()));
+}
 
 Bytes compute_piece_id(std::string_view endpoint, ByteView body) {
   return compute_sha256(fmt::format("{}\n{}", endpoint, body)).substr(0, kPieceIdBytes);
@@ -46,13 +83,8 @@ Bytes compute_piece_id(std::string_view endpoint, ByteView body) {
 
 Bytes sign_piece(const SigningKey& key, uint64_t repository_id, ByteView piece_id,
                  ByteView content) {
-  return make_header(key, kPiecePurpose, describe_piece(repository_id, piece_id, content));
-}
-
-bool is_piece_valid(const proto::SwarmTrust& trust, ByteView piece_id, ByteView piece) {
-  return has_header(piece) && is_signed_by_node(trust, piece, kPiecePurpose,
-                                                describe_piece(trust.repository_id(), piece_id,
-                                                               get_piece_content(piece)));
+  return make_header(key, kPiecePurpose,
+                     describe_piece(repository_id, piece_id, compute_sha256(content)));
 }
 
 ByteView get_piece_content(ByteView piece) {

@@ -7,6 +7,7 @@
 
 #include <optional>
 
+#include "git/hasher.h"
 #include "util/clock.h"
 #include "util/signature.h"
 #include "wire/swarm.pb.h"
@@ -17,12 +18,16 @@ inline constexpr std::string_view kClaimEndpoint = "claim";
 // Followed by an endpoint of immutable data, it returns that endpoint's response as a piece.
 inline constexpr std::string_view kPiecePrefix = "piece/";
 
-// A host serves GET kHostPiecePath/STORE_NAME/PIECE_ID?wait_ms=N, with both names in hex.
+// A host serves GET kHostPiecePath/STORE_NAME?ids=PIECE_IDS&wait_ms=N, with the name and the joined
+// ids in hex. It waits up to N ms for the first of the pieces. Its response has a PieceFrame for
+// each one that it sends or will never have, in the order of the request.
 inline constexpr std::string_view kHostPiecePath = "/weir/v1/pieces";
 inline constexpr std::string_view kHostCredentialHeader = "Weir-Host-Credential";  // Base64.
-inline constexpr Milliseconds kMaxHostWait{500};
-// The host lacks the piece after that time, but is still downloading. If it is not, it answers 404.
-inline constexpr int kPiecePendingStatus = 204;
+inline constexpr uint32_t kHostProtocolVersion = 1;
+inline constexpr Milliseconds kMaxHostWait{2000};
+inline constexpr size_t kMaxPiecesPerHostRequest = 16;
+// A response ends with the piece that reaches this size, so that the rest can come from elsewhere.
+inline constexpr uint64_t kHostResponseTargetBytes = 4 * kMebibyte;
 
 inline constexpr std::chrono::seconds kCredentialLifetime = std::chrono::minutes(5);
 inline constexpr size_t kPieceIdBytes = 16;
@@ -31,13 +36,36 @@ inline constexpr size_t kMaxPiecesPerClaim = 256;
 inline constexpr size_t kMaxConnectedHostCount = 32;
 inline constexpr uint64_t kMaxPieceBytes = 64 * kMebibyte;
 
+// Precedes a piece in a host's response.
+struct PieceFrame {
+  static constexpr size_t kEncodedBytes = 5;
+
+  uint8_t index = 0;  // In the request.
+  uint32_t size = 0;  // Zero if the host neither has the piece nor is downloading it.
+
+  Bytes encode() const;
+  // Returns nullopt at the end of `source`. Throws corruption if the frame is truncated, its index
+  // is outside [`min_index`, `piece_count`), or no piece has its size.
+  static std::optional<PieceFrame> read(Source& source, size_t min_index, size_t piece_count);
+};
+
+// Checks a piece that is written to it.
+class PieceVerifier final : public Sink {
+ public:
+  void write(ByteView data) override;
+  bool is_valid(const proto::SwarmTrust& trust, ByteView piece_id) const;
+
+ private:
+  Bytes header_;
+  git::Hasher hasher_{git::HashAlgorithm::sha256};
+};
+
 // `endpoint` is below kPathPrefix, and `body` is empty for a GET.
 Bytes compute_piece_id(std::string_view endpoint, ByteView body);
 
 // Returns the bytes that precede `content` in its piece.
 Bytes sign_piece(const SigningKey& key, uint64_t repository_id, ByteView piece_id,
                  ByteView content);
-bool is_piece_valid(const proto::SwarmTrust& trust, ByteView piece_id, ByteView piece);
 // Checks no signature. Throws corruption if `piece` has no valid header.
 ByteView get_piece_content(ByteView piece);
 

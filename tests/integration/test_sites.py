@@ -153,6 +153,25 @@ def test_no_host_listens_in_a_site_without_peers(cluster, repository, origin, ad
     assert host.run_weir("-C", host.workspace.path, "status")["site"]["name"] == "farm"
 
 
+def test_a_mount_stops_listening_when_its_site_stops_allowing_peers(
+    cluster, repository, origin, admin, add_host
+):
+    admin("site", "add", "farm", "--network", "127.0.0.0/8", "--peers")
+    files = make_files(0)
+    origin.commit(files)
+    host = add_host("host")
+    with simulate_storm(cluster, repository):
+        host.clone("--virtual")
+        (host.workspace.path / "d0/e0/f0").read_bytes()
+    try:
+        assert host.get_daemon_status()["peer_addresses"]
+        admin("site", "set", "farm", "--no-peers")
+        assert {name: (host.workspace.path / name).read_bytes() for name in files} == files
+        wait_until(lambda: not host.get_daemon_status()["peer_addresses"], "the listener is closed")
+    finally:
+        host.run_weir("unmount", host.workspace.path)
+
+
 def test_no_host_listens_at_a_translated_address(cluster, repository, origin, admin, add_host):
     admin("site", "add", "farm", "--network", "198.51.100.0/24", "--peers")
     origin.commit(make_files(0))

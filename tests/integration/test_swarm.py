@@ -2,7 +2,6 @@
 
 import base64
 import contextlib
-import fcntl
 import os
 import random
 import signal
@@ -19,7 +18,7 @@ from support.http import send_request
 from support.packs import encode_varint
 from support.programs import is_sanitized, make_clock_environment
 from support.releases import needs_release, use_release
-from support.workspaces import Origin
+from support.workspaces import Origin, Workspace
 
 
 @pytest.fixture
@@ -106,6 +105,66 @@ def test_a_faulty_host_is_bypassed(origin, add_host, fault):
             os.kill(pid, signal.SIGCONT)
     origin.check_workspace(second.workspace, "main")
     origin.check_workspace(third.workspace, "main")
+
+
+def make_bulk_files(seed):
+    """Small files, 40 blobs that are a piece each, and one blob of chunks."""
+    generator = random.Random(seed)
+    files = {f"art/{index}": generator.randbytes(300 << 10) for index in range(40)}
+    return make_files(seed) | files | {"large": generator.randbytes(9 << 20)}
+
+
+def count_bytes(files):
+    return sum(map(len, files.values()))
+
+
+@pytest.mark.parametrize(
+    "faults", [[], [signal.SIGKILL, signal.SIGSTOP, damage_pieces]], ids=["healthy", "faulty"]
+)
+def test_a_storm_receives_each_byte_once(origin, add_host, faults):
+    origin.commit(make_files(0))
+    hosts = [add_host(f"host{index}") for index in range(9)]
+    with ThreadPoolExecutor(len(hosts)) as pool:
+        list(pool.map(lambda host: host.clone("--agent"), hosts))
+    files = make_bulk_files(1)
+    origin.commit(files)
+    early_count = 1 + len(faults)
+    transfers = [host.sync() for host in hosts[:early_count]]
+    with contextlib.ExitStack() as stack:
+        for host, fault in zip(hosts[1:], faults):
+            pid = host.get_daemon_status()["pid"]
+            if callable(fault):
+                fault(host)
+            else:
+                os.kill(pid, fault)
+            if fault == signal.SIGSTOP:
+                stack.callback(os.kill, pid, signal.SIGCONT)
+        with ThreadPoolExecutor(len(hosts)) as pool:
+            transfers += pool.map(Host.sync, hosts[early_count:])
+
+    for host, transfer in zip(hosts, transfers):
+        origin.check_workspace(host.workspace, "main")
+        received_bytes = transfer["received_bytes"] + transfer["peer_received_bytes"]
+        assert received_bytes < 1.25 * count_bytes(files)
+    # The first host after the faulty ones may have no other source.
+    node_bytes = sum(transfer["received_bytes"] for transfer in transfers)
+    assert node_bytes < (3.2 if faults else 1.5) * count_bytes(files)
+
+
+def test_workspaces_that_share_a_host_store_download_once(origin, add_host):
+    origin.commit(make_files(0))
+    host = add_host("host")
+    paths = [host.home / f"workspace{index}" for index in range(3)]
+    for path in paths:
+        host.run_weir("clone", "--agent", origin.url, path)
+    files = make_bulk_files(1)
+    origin.commit(files)
+    with ThreadPoolExecutor() as pool:
+        results = list(pool.map(lambda path: host.run_weir("-C", path, "sync", "main"), paths))
+    node_bytes = sum(result["transfer"]["received_bytes"] for result in results)
+    assert node_bytes < 1.3 * count_bytes(files)
+    for path in paths:
+        origin.check_workspace(Workspace(origin.git, path), "main")
 
 
 def test_a_stuck_daemon_does_not_stop_its_own_host(origin, add_host):
@@ -195,23 +254,20 @@ def test_a_host_serves_only_the_holder_of_a_credential(cluster, origin, add_host
             context.load_cert_chain(tmp_path / f"{key_name}.pem", tmp_path / key_name)
         return send_request(
             "GET",
-            f"https://{address}/weir/v1/pieces/{store_name}/{piece_id}?wait_ms=0",
+            f"https://{address}/weir/v1/pieces/{store_name}?ids={piece_id}&wait_ms=0",
             headers={"Weir-Host-Credential": base64.b64encode(credential).decode()},
             tls_context=context,
         )
 
     credential = request_credential(origin.url, tmp_path / "own")
     foreign = request_credential(cluster.get_url(cluster.create_repository()), tmp_path / "own")
-    assert request_piece("own", credential).body == piece.read_bytes()
+    frame = struct.pack(">BI", 0, piece.stat().st_size)
+    assert request_piece("own", credential).body == frame + piece.read_bytes()
     for arguments in [("own", b""), ("own", foreign), ("other", credential), (None, credential)]:
         assert request_piece(*arguments).status == 403, arguments
 
     piece.unlink()
-    assert request_piece("own", credential).status == 404
-    marker = os.open(piece.parent, os.O_RDONLY)
-    fcntl.fcntl(marker, fcntl.F_OFD_SETLK, struct.pack("hhqqi", fcntl.F_RDLCK, 0, 0, 0, 0))
-    assert request_piece("own", credential).status == 204, "a command is still downloading"
-    os.close(marker)
+    assert request_piece("own", credential).body == struct.pack(">BI", 0, 0), "it is absent"
 
 
 @needs_release

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "platform/file.h"
+#include "util/clock.h"
 
 namespace weir::client {
 
@@ -20,14 +21,37 @@ class PieceDirectory {
   // Removes the pieces that no tracker names any more.
   void remove_expired_pieces() const;
 
-  // A process has a marker open while it downloads pieces into `piece_path`. It is a read lock on
-  // that directory, so the kernel removes it when the process dies.
-  static File open_download_marker(const Path& piece_path);
-  static bool has_download_marker(const Path& piece_path);
-
  private:
   const Path key_path_;
   const Path piece_path_;
 };
+
+// Shows which pieces the processes of this user are downloading. The kernel releases the locks when
+// this object is destroyed, or its process dies. Thread-safe.
+class PieceLocks {
+ public:
+  explicit PieceLocks(const Path& piece_path);
+
+  // Returns false if another object has locked the piece.
+  bool try_lock_piece(ByteView store_name, ByteView piece_id) const;
+  void unlock_piece(ByteView store_name, ByteView piece_id) const;
+  // Whether another object has locked it, and some process has recently recorded a heartbeat. So
+  // nobody waits for a paused command.
+  bool is_piece_downloading(ByteView store_name, ByteView piece_id) const;
+
+  // A process calls it this often while it downloads into `piece_path`.
+  static constexpr Milliseconds kHeartbeatInterval{400};
+  static void record_heartbeat(const Path& piece_path);
+
+ private:
+  uint64_t compute_key(ByteView store_name, ByteView piece_id) const;
+
+  const Path piece_path_;
+  const File file_;
+  const uint64_t hash_seed_;  // Several daemons may share a host store.
+};
+
+// A repository that is deleted and created again keeps its store name, but gets a new id.
+std::string get_piece_file_name(ByteView store_name, uint64_t repository_id, ByteView piece_id);
 
 }  // namespace weir::client

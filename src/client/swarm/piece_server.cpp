@@ -1,12 +1,13 @@
 #include "client/swarm/piece_server.h"
 
-#include <absl/strings/str_split.h>
+#include <absl/cleanup/cleanup.h>
 
 #include <nlohmann/json.hpp>
 
 #include "client/daemon/daemon_client.h"
 #include "client/swarm/piece_directory.h"
 #include "client/swarm/piece_server.pb.h"
+#include "client/swarm/settings.h"
 #include "net/certificate_authority.h"
 #include "net/server/http_server.h"
 #include "platform/age_timer.h"
@@ -22,6 +23,7 @@ constexpr Milliseconds kCleanupInterval = std::chrono::seconds(5);
 constexpr size_t kMaxRequestCount = 256;
 constexpr size_t kReservedCount = 16;
 constexpr size_t kMaxConnectionCount = 2048;
+constexpr size_t kBufferBytes = 256 * kKibibyte;
 
 struct Store {
   bool is_expired() const { return age.get_age() >= wire::kCredentialLifetime; }
@@ -32,30 +34,84 @@ struct Store {
 
   wire::proto::SwarmTrust trust;  // Without keys until the first claim has returned.
   AgeTimer age;
+  std::string address;  // The one at which this host serves it.
 };
 
 struct PieceRequest {
   Bytes store_name;
-  Bytes piece_id;
+  std::vector<Bytes> piece_ids;
   Bytes credential;
   Milliseconds wait;
 };
 
+// A piece of a response. It has no file if this host will never have it.
+struct ResponsePart {
+  wire::PieceFrame frame;
+  std::optional<File> file;
+};
+
 PieceRequest parse_piece_request(const net::Request& request) {
-  const std::vector<std::string> names = absl::StrSplit(
-      request.path.substr(std::min(request.path.size(), wire::kHostPiecePath.size() + 1)), '/');
-  PieceRequest result{
-      .store_name = decode_hex(names.front()).value_or(""),
-      .piece_id = decode_hex(names.back()).value_or(""),
-      .credential = decode_base64(request.headers.find(wire::kHostCredentialHeader).value_or(""))
-                        .value_or("")};
-  if (!request.path.starts_with(wire::kHostPiecePath) || names.size() != 2 ||
-      result.piece_id.size() != wire::kPieceIdBytes) {
-    throw Error(ErrorCode::invalid_input, "expected the path {}/STORE/PIECE", wire::kHostPiecePath);
+  const std::string prefix = fmt::format("{}/", wire::kHostPiecePath);
+  const std::optional<Bytes> store_name = request.path.starts_with(prefix)
+                                              ? decode_hex(request.path.substr(prefix.size()))
+                                              : std::nullopt;
+  const Bytes ids = decode_hex(request.get_parameter("ids")).value_or("");
+  if (!store_name || ids.empty() || ids.size() % wire::kPieceIdBytes != 0 ||
+      ids.size() > wire::kMaxPiecesPerHostRequest * wire::kPieceIdBytes) {
+    throw Error(ErrorCode::invalid_input, "expected the path {}STORE, and 1 to {} ids in hex",
+                prefix, wire::kMaxPiecesPerHostRequest);
   }
-  result.wait = Milliseconds(
-      std::min<uint64_t>(request.get_unsigned_parameter("wait_ms"), wire::kMaxHostWait.count()));
+  PieceRequest result{
+      .store_name = *store_name,
+      .credential = decode_base64(request.headers.find(wire::kHostCredentialHeader).value_or(""))
+                        .value_or(""),
+      .wait = Milliseconds(std::min<uint64_t>(request.get_unsigned_parameter("wait_ms"),
+                                              wire::kMaxHostWait.count()))};
+  for (size_t offset = 0; offset < ids.size(); offset += wire::kPieceIdBytes) {
+    result.piece_ids.push_back(ids.substr(offset, wire::kPieceIdBytes));
+  }
   return result;
+}
+
+// Leaves out the pieces that are still being downloaded. `names` are those of their files.
+std::vector<ResponsePart> open_pieces(const Path& directory, const PieceLocks& locks,
+                                      const PieceRequest& query,
+                                      std::span<const std::string> names) {
+  std::vector<ResponsePart> parts;
+  uint64_t total_bytes = 0;
+  for (size_t index = 0; index < names.size() && total_bytes < wire::kHostResponseTargetBytes;
+       ++index) {
+    // A command stores a piece before it releases the lock.
+    const bool is_downloading =
+        locks.is_piece_downloading(query.store_name, query.piece_ids[index]);
+    std::optional<File> file = File::try_open(directory / names[index], OpenMode::read);
+    if (file || !is_downloading) {
+      const auto size = static_cast<uint32_t>(file ? file->get_size() : 0);
+      parts.push_back({{static_cast<uint8_t>(index), size}, std::move(file)});
+      total_bytes += size;
+    }
+  }
+  return parts;
+}
+
+// Returns the bytes of the pieces.
+uint64_t send_pieces(std::span<const ResponsePart> parts, net::Response& response) {
+  uint64_t piece_bytes = 0;
+  for (const ResponsePart& part : parts) {
+    piece_bytes += part.frame.size;
+  }
+  Sink& output = response.start_stream(
+      net::kBinaryContentType, parts.size() * wire::PieceFrame::kEncodedBytes + piece_bytes);
+  thread_local Bytes buffer(kBufferBytes, '\0');
+  for (const auto& [frame, file] : parts) {
+    output.write(frame.encode());
+    for (uint64_t offset = 0; file && offset < frame.size; offset += kBufferBytes) {
+      const auto data = MutableByteView(buffer).first(std::min(kBufferBytes, frame.size - offset));
+      file->read_at(offset, data);
+      output.write({data.data(), data.size()});
+    }
+  }
+  return piece_bytes;
 }
 
 class PieceServer final : public DaemonService {
@@ -66,6 +122,13 @@ class PieceServer final : public DaemonService {
     });
     calls.add_handler(std::string(kTrustMethod), [this](ByteView request, const auto&) {
       update_trust(parse_message<proto::TrustUpdate>(request));
+      return Bytes();
+    });
+    calls.add_handler(std::string(kLeaveMethod), [this](ByteView store_name, const auto&) {
+      if (const std::scoped_lock lock(store_mutex_); stores_.erase(Bytes(store_name)) == 0) {
+        return Bytes();
+      }
+      clean_up();
       return Bytes();
     });
     calls.add_handler(std::string(kPieceStoredMethod), [this](ByteView name, const auto&) {
@@ -101,6 +164,12 @@ class PieceServer final : public DaemonService {
     std::map<std::string, net::HttpServer> servers;  // By IP address.
   };
 
+  struct Waiter {
+    std::condition_variable woken;
+    bool is_woken = false;
+  };
+  using WaiterMap = std::multimap<std::string, Waiter*>;  // By file name.
+
   proto::ListenResponse listen(const proto::ListenRequest& request) {
     const std::scoped_lock lock(listen_mutex_);
     if (!cleanup_task_) {
@@ -120,13 +189,13 @@ class PieceServer final : public DaemonService {
         .max_request_count = kMaxRequestCount,
         .reserved_count = kReservedCount};
     const Path& directory = listener_->directory.get_piece_path();
+    set_store_address(request.store_name(), request.address());
+    close_unused_servers();
     const net::HttpServer& server =
         listener_->servers
             .try_emplace(request.address(), options,
-                         std::bind_front(&PieceServer::serve_piece, this, directory))
+                         std::bind_front(&PieceServer::serve_pieces, this, directory))
             .first->second;
-    const std::scoped_lock store_lock(store_mutex_);
-    stores_.try_emplace(request.store_name());
 
     proto::ListenResponse response;
     response.set_port(server.get_port());
@@ -137,53 +206,72 @@ class PieceServer final : public DaemonService {
     return response;
   }
 
+  void set_store_address(const Bytes& store_name, const std::string& address) {
+    const std::scoped_lock lock(store_mutex_);
+    stores_[store_name].address = address;
+  }
+
   void update_trust(const proto::TrustUpdate& update) {
     const std::scoped_lock lock(store_mutex_);
-    stores_[update.store_name()] = {.trust = update.trust()};
-    trust_changed_.notify_all();
+    if (const auto entry = stores_.find(update.store_name()); entry != stores_.end()) {
+      entry->second = {.trust = update.trust(), .address = entry->second.address};
+      trust_changed_.notify_all();
+    }
   }
 
   void clean_up() {
     const std::scoped_lock lock(listen_mutex_);
+    const std::vector<std::string> addresses = list_own_addresses();
     std::unique_lock store_lock(store_mutex_);
-    std::erase_if(stores_, [](const auto& entry) { return entry.second.is_expired(); });
+    std::erase_if(stores_, [&](const auto& entry) {
+      return entry.second.is_expired() || std::ranges::count(addresses, entry.second.address) == 0;
+    });
     const bool is_idle = stores_.empty();
     store_lock.unlock();
     if (is_idle) {
       listener_.reset();
     } else if (listener_) {
+      close_unused_servers();
       listener_->directory.remove_expired_pieces();
     }
   }
 
-  void serve_piece(const Path& directory, net::Request& request, net::Response& response) {
+  // Requires `listen_mutex_`.
+  void close_unused_servers() {
+    std::erase_if(listener_->servers, [&](const auto& server) {
+      const std::scoped_lock lock(store_mutex_);
+      return std::ranges::none_of(
+          stores_, [&](const auto& entry) { return entry.second.address == server.first; });
+    });
+  }
+
+  void serve_pieces(const Path& directory, net::Request& request, net::Response& response) {
     const PieceRequest query = parse_piece_request(request);
     const Deadline deadline = get_deadline_after(query.wait);
+    const PieceLocks locks(directory);
     const std::optional<Store> store = wait_for_store(query.store_name, deadline);
-    const bool is_downloading = PieceDirectory::has_download_marker(directory);
-    if (!store && is_downloading) {
-      response.status = wire::kPiecePendingStatus;
+    if (!store && locks.is_piece_downloading(query.store_name, query.piece_ids.front())) {
       return;
     }
-    if (!store || !wire::is_credential_valid(store->trust, query.credential,
-                                             request.client_key_digest, store->get_node_time())) {
+    if (!store || !is_authorized(*store, query.credential, request.client_key_digest)) {
       throw Error(ErrorCode::permission_denied,
                   "the request has no current credential for this repository and TLS key");
     }
-    const uint64_t repository_id = store->trust.repository_id();
-    const std::optional<File> file = wait_for_file(
-        directory, get_piece_file_name(query.store_name, repository_id, query.piece_id),
-        is_downloading ? deadline : Clock::now());
-    if (!file && !is_downloading) {
-      throw Error(ErrorCode::not_found, "this host neither has the piece nor is downloading any");
+    std::vector<std::string> names;
+    names.reserve(query.piece_ids.size());
+    for (const Bytes& id : query.piece_ids) {
+      names.push_back(get_piece_file_name(query.store_name, store->trust.repository_id(), id));
     }
-    if (!file) {
-      response.status = wire::kPiecePendingStatus;
-      return;
-    }
-    const MappedFile piece(*file);
-    response.send(net::kBinaryContentType, piece.get_data());
-    sent_bytes_ += piece.get_data().size();
+    std::vector<ResponsePart> parts;
+    wait_for_pieces(names, deadline, [&] {
+      parts = open_pieces(directory, locks, query, names);
+      return !parts.empty();
+    });
+    sent_bytes_ += send_pieces(parts, response);
+  }
+
+  static bool is_authorized(const Store& store, ByteView credential, ByteView key_digest) {
+    return wire::is_credential_valid(store.trust, credential, key_digest, store.get_node_time());
   }
 
   // The tracker can name this host to another before this host's own command has passed on the
@@ -200,22 +288,34 @@ class PieceServer final : public DaemonService {
     return find_store();
   }
 
-  std::optional<File> wait_for_file(const Path& directory, const std::string& name,
-                                    Deadline deadline) {
-    std::condition_variable stored;
+  // Calls `try_open` at once, after the download of any of `names`, and at `deadline`, until it
+  // returns true.
+  void wait_for_pieces(std::span<const std::string> names, Deadline deadline,
+                       absl::FunctionRef<bool()> try_open) {
+    Waiter waiter;
+    std::vector<WaiterMap::iterator> entries;
     std::unique_lock lock(waiter_mutex_);
-    const auto waiter = waiters_.emplace(name, &stored);
-    std::error_code ignored;
-    stored.wait_until(lock, deadline, [&] { return exists(directory / name, ignored); });
-    waiters_.erase(waiter);
+    for (const std::string& name : names) {
+      entries.push_back(waiters_.emplace(name, &waiter));
+    }
     lock.unlock();
-    return File::open_if_exists(directory / name, OpenMode::read);
+    const absl::Cleanup remove_entries = [&] {
+      const std::scoped_lock removal_lock(waiter_mutex_);
+      std::ranges::for_each(entries, [&](WaiterMap::iterator entry) { waiters_.erase(entry); });
+    };
+    while (!try_open() && Clock::now() < deadline) {
+      lock.lock();
+      waiter.woken.wait_until(lock, deadline,
+                              [&] { return std::exchange(waiter.is_woken, false); });
+      lock.unlock();
+    }
   }
 
   void wake_requests(const std::string& name) {
     const std::scoped_lock lock(waiter_mutex_);
-    for (auto [waiter, end] = waiters_.equal_range(name); waiter != end; ++waiter) {
-      waiter->second->notify_one();
+    for (auto [entry, end] = waiters_.equal_range(name); entry != end; ++entry) {
+      entry->second->is_woken = true;
+      entry->second->woken.notify_one();
     }
   }
 
@@ -225,7 +325,7 @@ class PieceServer final : public DaemonService {
   std::map<Bytes, Store> stores_;
 
   std::mutex waiter_mutex_;
-  std::multimap<std::string, std::condition_variable*> waiters_;  // By file name.
+  WaiterMap waiters_;
   std::atomic<uint64_t> sent_bytes_ = 0;
 
   mutable std::mutex listen_mutex_;
@@ -234,10 +334,6 @@ class PieceServer final : public DaemonService {
 };
 
 }  // namespace
-
-std::string get_piece_file_name(ByteView store_name, uint64_t repository_id, ByteView piece_id) {
-  return fmt::format("{}-{}-{}", encode_hex(store_name), repository_id, encode_hex(piece_id));
-}
 
 std::unique_ptr<DaemonService> create_piece_server(LocalServer& calls) {
   return std::make_unique<PieceServer>(calls);

@@ -15,11 +15,10 @@ namespace weir::client {
 inline constexpr std::string_view kListenMethod = "swarm.listen";
 // A TrustUpdate lets other hosts read that store for wire::kCredentialLifetime.
 inline constexpr std::string_view kTrustMethod = "swarm.trust";
-// Says that a piece has been stored. The request is its file's name.
+// Ends the serving of a store. The request is its name.
+inline constexpr std::string_view kLeaveMethod = "swarm.leave";
+// Says that the download of a piece has ended. The request is its file's name.
 inline constexpr std::string_view kPieceStoredMethod = "swarm.stored";
-
-// A repository that is deleted and created again keeps its store name, but gets a new id.
-std::string get_piece_file_name(ByteView store_name, uint64_t repository_id, ByteView piece_id);
 
 std::unique_ptr<DaemonService> create_piece_server(LocalServer& calls);
 

@@ -25,6 +25,8 @@ net::IpNetwork parse_peer_network(const std::string& text) {
   return *network;
 }
 
+}  // namespace
+
 std::vector<std::string> list_own_addresses() {
   ifaddrs* first = nullptr;
   ::getifaddrs(&first);
@@ -40,8 +42,6 @@ std::vector<std::string> list_own_addresses() {
   }
   return addresses;
 }
-
-}  // namespace
 
 bool Site::contains(const std::string& address) const {
   const std::optional<net::IpAddress> parsed = net::IpAddress::try_parse(address);

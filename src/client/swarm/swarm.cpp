@@ -1,9 +1,7 @@
 #include "client/swarm/swarm.h"
 
 #include "client/sources/site_file.h"
-#include "client/swarm/piece_prefetch.h"
-#include "util/request_batcher.h"
-#include "wire/swarm.h"
+#include "client/swarm/piece_transfer.h"
 
 namespace weir::client {
 namespace {
@@ -48,18 +46,18 @@ class Swarm final : public PieceSource {
   std::unique_ptr<Prefetch> prefetch(const Remote& remote,
                                      std::vector<RemoteRequest> requests) override {
     struct Handle final : Prefetch {
-      std::shared_ptr<PiecePrefetch> prefetch;
+      std::shared_ptr<PieceTransfer> transfer;
     };
     std::shared_ptr<SwarmMembership> membership = requests.empty() ? nullptr : find_membership();
     if (!membership) {
       return nullptr;
     }
     auto handle = std::make_unique<Handle>();
-    handle->prefetch =
-        std::make_shared<PiecePrefetch>(std::move(membership), remote, std::move(requests));
-    const std::scoped_lock lock(prefetch_mutex_);
-    std::erase_if(prefetches_, std::mem_fn(&std::weak_ptr<PiecePrefetch>::expired));
-    prefetches_.push_back(handle->prefetch);
+    handle->transfer =
+        std::make_shared<PieceTransfer>(std::move(membership), remote, std::move(requests));
+    const std::scoped_lock lock(transfer_mutex_);
+    std::erase_if(transfers_, std::mem_fn(&std::weak_ptr<PieceTransfer>::expired));
+    transfers_.push_back(handle->transfer);
     return handle;
   }
 
@@ -90,6 +88,11 @@ class Swarm final : public PieceSource {
 
   std::shared_ptr<SwarmMembership> find_membership() {
     const std::scoped_lock lock(membership_mutex_);
+    if (membership_ && membership_->is_refused()) {
+      // The advice that this process has from before the refusal lasts this long.
+      membership_.reset();
+      check_time_ = get_deadline_after(SiteObserver::kAdviceDuration);
+    }
     if (Clock::now() < check_time_) {
       return membership_;
     }
@@ -104,8 +107,8 @@ class Swarm final : public PieceSource {
         if (!store) {
           throw Error(ErrorCode::io_failure, "the directory of the host store cannot be used");
         }
-        membership_ = std::make_shared<SwarmMembership>(*position, settings_.port, *store, remote_,
-                                                        policy_, traffic_);
+        membership_ =
+            std::make_shared<SwarmMembership>(*position, settings_.port, *store, remote_, traffic_);
       }
     } catch (const std::runtime_error& error) {
       membership_.reset();
@@ -118,56 +121,29 @@ class Swarm final : public PieceSource {
     return membership_;
   }
 
-  std::shared_ptr<PiecePrefetch> find_prefetch(const Bytes& piece_id) {
-    std::vector<std::shared_ptr<PiecePrefetch>> prefetches;  // May end after the lock's release.
-    const std::scoped_lock lock(prefetch_mutex_);
-    for (const std::weak_ptr<PiecePrefetch>& entry : prefetches_) {
-      const std::shared_ptr<PiecePrefetch>& prefetch = prefetches.emplace_back(entry.lock());
-      if (prefetch && prefetch->contains(piece_id)) {
-        return prefetch;
+  std::shared_ptr<PieceTransfer> find_transfer(const Bytes& piece_id) {
+    std::vector<std::shared_ptr<PieceTransfer>> transfers;  // May end after the lock's release.
+    const std::scoped_lock lock(transfer_mutex_);
+    for (const std::weak_ptr<PieceTransfer>& entry : transfers_) {
+      const std::shared_ptr<PieceTransfer>& transfer = transfers.emplace_back(entry.lock());
+      if (transfer && transfer->contains(piece_id)) {
+        return transfer;
       }
     }
     return nullptr;
   }
 
-  struct PieceClaim {
-    Bytes id;
-    bool is_bulk = false;
-  };
-
-  // Each request in flight needs a connection, so without batches the readers of one mount would
-  // cost the tracker dozens of handshakes.
-  ClaimedPiece claim_piece(SwarmMembership& membership, Remote& remote, const PieceClaim& claim) {
-    const auto send_batch = [&](const std::vector<PieceClaim>& claims) {
-      std::vector<Bytes> ids(claims.size());
-      std::ranges::transform(claims, ids.begin(), &PieceClaim::id);
-      const bool is_bulk = std::ranges::any_of(claims, &PieceClaim::is_bulk);
-      return membership.claim_pieces(remote, ids, is_bulk);
-    };
-    return claims_.send_requests({&claim, 1}, remote.get_stop_token(), send_batch).at(0);
-  }
-
-  std::optional<Path> get_piece_file(Remote remote, const RemoteRequest& request) {
+  std::optional<Path> get_piece_file(const Remote& remote, const RemoteRequest& request) {
     const Bytes id = wire::compute_piece_id(request.endpoint, request.body.value_or(""));
-    if (const std::shared_ptr<PiecePrefetch> prefetch = find_prefetch(id)) {
-      return prefetch->wait_for_piece(id, remote.get_stop_token());
+    if (const std::shared_ptr<PieceTransfer> transfer = find_transfer(id)) {
+      return transfer->wait_for_piece(id, remote.get_stop_token());
     }
-    const std::shared_ptr<SwarmMembership> membership = find_membership();
+    std::shared_ptr<SwarmMembership> membership = find_membership();
     if (!membership) {
       return std::nullopt;
     }
-    try {
-      const File marker = membership->open_download_marker();
-      const ClaimedPiece piece =
-          claim_piece(*membership, remote, {id, is_bulk_transfer({&request, 1})});
-      membership->download_piece(remote, request, piece);
-      return membership->get_piece_path(piece);
-    } catch (const Error& error) {
-      if (is_outage(error.get_code())) {
-        throw;
-      }
-      return std::nullopt;
-    }
+    return PieceTransfer(std::move(membership), remote, {request})
+        .wait_for_piece(id, remote.get_stop_token());
   }
 
   static std::optional<PieceView> try_map_piece(const Path& path) {
@@ -183,9 +159,6 @@ class Swarm final : public PieceSource {
   const Remote remote_;
   const Path site_file_;
   const std::function<void(std::string_view)> warn_;
-  SourcePolicy policy_;
-  RequestBatcher<PieceClaim, ClaimedPiece> claims_{/*max_running_count=*/1,
-                                                   wire::kMaxPiecesPerClaim};
   SwarmTraffic traffic_;
 
   std::mutex membership_mutex_;
@@ -193,8 +166,8 @@ class Swarm final : public PieceSource {
   Deadline check_time_ = Deadline::min();
   bool has_warned_ = false;
 
-  std::mutex prefetch_mutex_;
-  std::vector<std::weak_ptr<PiecePrefetch>> prefetches_;
+  std::mutex transfer_mutex_;
+  std::vector<std::weak_ptr<PieceTransfer>> transfers_;
 };
 
 }  // namespace

@@ -13,6 +13,7 @@
 #include "wire/promises.h"
 #include "wire/records.h"
 #include "wire/refs.h"
+#include "wire/swarm.h"
 #include "wire/tree_edits.h"
 
 namespace weir::fuzz {
@@ -80,6 +81,19 @@ Bytes make_records() {
   return message + group_deltas(kAlgorithm, delta_record);
 }
 
+void run_host_pieces(ByteView input) {
+  MemorySource source(input);
+  for (size_t min_index = 0;
+       const auto frame = PieceFrame::read(source, min_index, kMaxPiecesPerHostRequest);) {
+    min_index = frame->index + 1;
+    Bytes piece(std::min<size_t>(frame->size, input.size()), '\0');
+    piece.resize(read_fully(source, piece));
+    PieceVerifier verifier;
+    verifier.write(piece);
+    check_property(!verifier.is_valid({}, "id"));
+  }
+}
+
 Bytes make_backup_stream() {
   Bytes stream;
   MemorySink sink(stream);
@@ -121,6 +135,7 @@ std::vector<FuzzTarget> list_wire_targets() {
       {"chunk-stream",
        run_chunk_stream,
        {fmt::format("{}{}data", kChunkStreamHeader, ChunkHeader{4, 4}.encode())}},
+      {"host-pieces", run_host_pieces, {PieceFrame{1, 5}.encode() + "piece"}},
       {"backup-stream", run_backup_stream, {make_backup_stream()}},
   };
 }

@@ -40,20 +40,54 @@ TEST(SwarmTrackerTest, TreesAreAcyclicShallowAndBalanced) {
     wire::proto::ClaimRequest claim = make_claim(host, kPieceCount);
     claim.set_is_bulk(true);
     const ClaimResponse response = tracker.claim_pieces(kRepository, claim, Clock::now());
-    EXPECT_LE(response.hosts_size(), 3 * SwarmTracker::kStripeCount);
+    EXPECT_LE(response.hosts_size(), SwarmTracker::kStripeCount + 4);
     for (int piece = 0; piece < kPieceCount; ++piece) {
       const std::vector<int> sources = list_sources(response, piece);
-      ASSERT_EQ(std::set(sources.begin(), sources.end()).size(), std::min(host, 3));
+      ASSERT_EQ(std::set(sources.begin(), sources.end()).size(), sources.size());
+      ASSERT_GE(sources.size(), std::min(host, 3));
       ASSERT_THAT(sources, testing::Each(testing::Lt(host)));
       max_depth = std::max(max_depth, response.sources(piece).depth());
       sent_counts[sources.empty() ? -1 : sources.front()] += 1;
     }
   }
   EXPECT_EQ(sent_counts[-1], kPieceCount) << "the nodes send each piece once";
-  EXPECT_LE(max_depth, 12);
+  EXPECT_LE(max_depth, 15);
   for (const auto& [host, count] : sent_counts) {
-    EXPECT_LE(count, (host < 4 ? 4 : 3) * kPieceCount) << host;
+    EXPECT_LE(count, (host == 3 ? 7 : 5) * kPieceCount / 4) << host;
   }
+}
+
+TEST(SwarmTrackerTest, AHostKeepsItsParentsWhenLaterPiecesAreClaimedInAnotherOrder) {
+  constexpr int kHostCount = 100;
+  SwarmTracker tracker;
+  std::vector<ClaimResponse> responses;
+  for (int host = 0; host < kHostCount; ++host) {
+    wire::proto::ClaimRequest claim = make_claim(host, 32);
+    claim.set_is_bulk(true);
+    responses.push_back(tracker.claim_pieces(kRepository, claim, {}));
+  }
+  const auto claim_later_piece = [&](int host) {
+    wire::proto::ClaimRequest claim = make_claim(host, 0);
+    claim.set_is_bulk(true);
+    claim.add_piece_ids("later");
+    *claim.mutable_stripe_parents() = responses[host].stripe_parents();
+    return tracker.claim_pieces(kRepository, claim, {});
+  };
+  // The 33rd tree is in the stripe of the first. Every position is one less than it was there.
+  for (int host = 1; host < kHostCount; ++host) {
+    const ClaimResponse response = claim_later_piece(host);
+    if (host > 4) {
+      EXPECT_EQ(list_sources(response, 0).front(), list_sources(responses[host], 0).front());
+    }
+  }
+}
+
+TEST(SwarmTrackerTest, HostsWithDifferentProtocolsAreSeparate) {
+  SwarmTracker tracker;
+  tracker.claim_pieces(kRepository, make_claim(0, 1), {});
+  wire::proto::ClaimRequest claim = make_claim(1, 1);
+  claim.set_host_protocol_version(wire::kHostProtocolVersion);
+  EXPECT_THAT(list_sources(tracker.claim_pieces(kRepository, claim, {}), 0), testing::IsEmpty());
 }
 
 TEST(SwarmTrackerTest, ASmallTransferHasOneParent) {
@@ -109,7 +143,7 @@ TEST(SwarmTrackerTest, SitesAndRepositoriesAreSeparate) {
 }
 
 TEST(SwarmTrackerTest, TreesAreDroppedWhenCredentialsExpireOrAtTheMemoryLimit) {
-  SwarmTracker tracker(100);
+  SwarmTracker tracker({.max_claim_count = 100});
   const auto has_source = [&](int host, Clock::time_point now) {
     return !list_sources(tracker.claim_pieces(kRepository, make_claim(host, 1), now), 0).empty();
   };

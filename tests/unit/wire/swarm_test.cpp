@@ -2,8 +2,30 @@
 
 #include <gtest/gtest.h>
 
+#include "util/error.h"
+
 namespace weir::wire {
 namespace {
+
+bool is_piece_valid(const proto::SwarmTrust& trust, ByteView piece_id, ByteView piece) {
+  PieceVerifier verifier;
+  verifier.write(piece.substr(0, piece.size() / 2));
+  verifier.write(piece.substr(piece.size() / 2));
+  return verifier.is_valid(trust, piece_id);
+}
+
+TEST(PieceFrameTest, AFrameOutOfOrderOrRangeIsRefused) {
+  const auto read_frame = [](ByteView bytes) {
+    MemorySource source(bytes);
+    return PieceFrame::read(source, /*min_index=*/2, /*piece_count=*/4);
+  };
+  EXPECT_EQ(read_frame(PieceFrame{3, 70000}.encode()).value().size, 70000);
+  EXPECT_FALSE(read_frame(""));
+  EXPECT_THROW(read_frame(PieceFrame{3, 1}.encode().substr(0, 4)), Error);
+  for (const PieceFrame frame : {PieceFrame{1, 1}, PieceFrame{4, 1}, PieceFrame{2, UINT32_MAX}}) {
+    EXPECT_THROW(read_frame(frame.encode()), Error);
+  }
+}
 
 class SwarmWireTest : public testing::Test {
  protected:
