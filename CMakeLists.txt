@@ -27,6 +27,7 @@ weir_add_library(replication weir_git weir_net PkgConfig::rocksdb)
 weir_add_library(server weir_graph weir_replication weir_wire prometheus-cpp::core
                  tomlplusplus::tomlplusplus PkgConfig::libutf8proc PkgConfig::cjose
                  PkgConfig::libarchive)
+include(cmake/web.cmake)
 weir_add_library(client weir_wire weir_net PkgConfig::fuse3)
 
 # weir uses the segment format to check backups. It loads none of weir_storage's shared libraries.

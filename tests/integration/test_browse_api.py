@@ -1,5 +1,6 @@
 """The JSON pages of trees, commits and changes, against Git's own answers."""
 
+import json
 import random
 import re
 
@@ -122,3 +123,41 @@ def test_bad_queries_name_their_cause(project):
     for path, (status, cause) in refusals.items():
         response = project.get(f"browse/v1/{path}")
         assert response.status == status and cause in response.text, (path, response.text)
+
+
+@pytest.mark.parametrize("limit", [1, 1000])
+def test_search_finds_each_matching_file_once(project, limit):
+    files = make_random_files(random.Random(limit)) | {"Art/A.B": "upper case"}
+    project.origin.commit(files | {"a.b-module": make_submodule("1" * 40)})
+    for query in ("", "a.B", "a0/a", "art/", "absent"):
+        directory_part, _, name_part = query.lower().rpartition("/")
+        expected = [
+            path
+            for path in files
+            if directory_part in path.lower().rpartition("/")[0]
+            and name_part in path.lower().rpartition("/")[2]
+        ]
+        items = read_all_pages(project, "files/main", limit, f"&query={query}")
+        assert sorted(item["path"] for item in items) == sorted(expected)
+
+
+def test_pages_of_refs_profiles_and_locks_have_each_match_once(project):
+    paths = ["art/a.psd", "art/B.psd", "b.psd"]
+    project.origin.commit(dict.fromkeys([*paths, ".weir/profiles/a", ".weir/profiles/b"], "art\n"))
+    refs = ["refs/heads/main", "refs/heads/team/Main", "refs/tags/main-1"]
+    refspecs = [f"HEAD:{name}" for name in [*refs, "refs/heads/other", "refs/hidden/main"]]
+    project.origin.source.run("push", "-q", project.cluster.get_url(project.name), *refspecs)
+    for path in paths:
+        body = json.dumps({"path": path}).encode()
+        url = f"/{project.name}.git/info/lfs/locks"
+        assert project.cluster.nodes[0].send_request("POST", url, body=body).status == 201
+
+    def list_values(path, field, query=""):
+        return [item[field] for item in read_all_pages(project, path, 1, query)]
+
+    assert list_values("refs", "name", "&query=main") == refs
+    assert list_values("profiles/main", "name") == ["a", "b"]
+    assert list_values("locks", "path") == paths
+    assert list_values("locks", "path", "&query=b.psd&owner=anonymous") == paths[1:]
+    assert list_values("locks", "path", "&owner=anon") == []
+    assert project.get("browse/v1/entry/main/b.psd").parse_json()["size"] == 4

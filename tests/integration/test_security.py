@@ -31,6 +31,8 @@ REPOSITORY_ROUTES = {
         POST:objects POST:prefetch-plan
         POST:survey POST:pins GET:manifest/{id} POST:chunks
         POST:landing POST:watch POST:info/lfs/objects/batch
+        GET:browse/v1/entry/{location...} GET:browse/v1/files/{location...}
+        GET:browse/v1/profiles/{location...} GET:browse/v1/refs GET:browse/v1/locks
         GET:raw/{location...} GET:archive/{location...}
         GET:browse/v1/tree/{location...} GET:browse/v1/commits/{location...}
         GET:browse/v1/changes/{location...} GET:browse/v1/diff/{location...}
@@ -53,7 +55,11 @@ def get_required_access(route):
     pattern = route["pattern"]
     if pattern in ("/healthz", "/readyz", "/auth/v1/provider", "/auth/v1/exchange"):
         return "anyone"
-    if pattern in ("/metrics", "/auth/v1/token"):
+    if pattern in ("/", "/web/assets/{name}", "/auth/v1/authorization-endpoint"):
+        return "anyone"
+    if pattern == "/auth/v1/session":
+        return "anyone" if route["method"] == "DELETE" else "user"
+    if pattern in ("/metrics", "/auth/v1/token", "/browse/v1/repositories"):
         return "user"
     if pattern.startswith(("/peer/", "/admin/")):
         return pattern.split("/")[1]

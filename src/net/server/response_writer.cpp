@@ -23,7 +23,8 @@ Headers make_error_headers(const Error& error, const Headers& handler_headers) {
     headers.set(kQueueAdvancingHeader, *value);
   }
   if (error.get_code() == ErrorCode::unauthenticated) {
-    headers.set("WWW-Authenticate", std::string(kAuthenticationChallenge));
+    headers.set("WWW-Authenticate",
+                handler_headers.find("WWW-Authenticate").value_or(kAuthenticationChallenge));
   }
   return headers;
 }

@@ -5,6 +5,7 @@
 #include "replication/model/groups.h"
 #include "server/admin/grants.h"
 #include "server/auth/token_text.h"
+#include "server/http/browser_session.h"
 #include "server/http/credentials.h"
 #include "server/http/json_body.h"
 #include "util/text.h"
@@ -49,10 +50,19 @@ void send_provider(const SignInOptions& options, net::Request& /*request*/,
       {{"issuer", options.issuer}, {"client_id", options.client_id}, {"scopes", options.scopes}});
 }
 
+void send_authorization_endpoint(TokenExchange& exchange, net::Request& /*request*/,
+                                 net::Response& response) {
+  send_json(response, {{"url", exchange.get_user_endpoints().authorization_url}});
+}
+
 void exchange_token(Replica& replica, TokenExchange& exchange, net::Request& request,
                     net::Response& response) {
   const nlohmann::json body = read_json_object(request, 2 * SignedToken::kMaxBytes);
-  const IssuedToken issued = exchange.exchange_token(get_string_field(body, "provider_token"));
+  const IssuedToken issued = exchange.exchange_token(
+      body.contains("code") ? exchange.redeem_code(get_string_field(body, "code"),
+                                                   get_string_field(body, "code_verifier"),
+                                                   get_string_field(body, "redirect_uri"))
+                            : get_string_field(body, "provider_token"));
   nlohmann::json result = describe_token_rights(*replica.get_state(), issued.token);
   result["token"] = issued.text;
   // The client's clock may be wrong.
@@ -86,6 +96,21 @@ void revoke_own_token(Replica& replica, net::Request& request, net::Response& re
   send_json(response, {{"token_id", token->id}});
 }
 
+void start_session(Replica& replica, net::Request& request, net::Response& response) {
+  const std::string text = parse_credentials(request.headers).secret;
+  if (!find_token_by_text(*replica.get_state(), text)) {
+    throw Error(ErrorCode::invalid_input, "a session needs a token");
+  }
+  set_session_cookie(text, response.headers);
+  response.headers.set("Cache-Control", "no-store");
+}
+
+void end_session(net::Request& /*request*/, net::Response& response) {
+  clear_session_cookie(response.headers);
+  // The browser has cached files that are named by commit id.
+  response.headers.set("Clear-Site-Data", R"("cache")");
+}
+
 }  // namespace
 
 void register_sign_in_routes(Router& router, Replica& replica, TokenExchange& exchange) {
@@ -99,6 +124,11 @@ void register_sign_in_routes(Router& router, Replica& replica, TokenExchange& ex
   };
   add_route("GET", wire::kProviderPath, Access::anyone, Placement::voter,
             std::bind_front(send_provider, std::cref(exchange.get_options())));
+  add_route("GET", wire::kAuthorizationEndpointPath, Access::anyone, Placement::voter,
+            std::bind_front(send_authorization_endpoint, std::ref(exchange)));
+  add_route("POST", wire::kSessionPath, Access::user, Placement::any_node,
+            std::bind_front(start_session, std::ref(replica)));
+  add_route("DELETE", wire::kSessionPath, Access::anyone, Placement::any_node, end_session);
   add_route("POST", wire::kExchangePath, Access::anyone, Placement::voter,
             std::bind_front(exchange_token, std::ref(replica), std::ref(exchange)));
   add_route("GET", wire::kOwnTokenPath, Access::user, Placement::any_node,

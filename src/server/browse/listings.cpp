@@ -1,6 +1,7 @@
 #include "server/browse/listings.h"
 
 #include "git/commit.h"
+#include "git/profiles/named_profiles.h"
 #include "git/tree_diff.h"
 #include "server/browse/renames.h"
 #include "util/cancellation_check.h"
@@ -10,52 +11,6 @@ namespace weir::server {
 namespace {
 
 using nlohmann::json;
-
-// A page ends early once its items have this much text, since a commit may have 64 MiB.
-constexpr size_t kMaxPageTextBytes = kMebibyte;
-
-// Collects the items of one page.
-class PageBuilder {
- public:
-  explicit PageBuilder(const PageRequest& request) : max_item_count_(request.item_count) {}
-
-  // Whether the page has room for the item at `cursor`. If not, the next page starts there.
-  bool reserve_item(ByteView cursor, size_t text_bytes) {
-    if (!next_cursor_ && (items_.size() == max_item_count_ || text_bytes_ >= kMaxPageTextBytes)) {
-      next_cursor_ = encode_hex(cursor);
-    }
-    text_bytes_ += text_bytes;
-    return !is_full();
-  }
-  void add_item(json item) { items_.push_back(std::move(item)); }
-  bool is_full() const { return next_cursor_.has_value(); }
-
-  json take_page(const RevisionReader& revision) {
-    return {{"revision", revision.get_id().to_hex()},
-            {"items", std::move(items_)},
-            {"next_cursor", next_cursor_ ? json(*next_cursor_) : json()}};
-  }
-
- private:
-  const uint64_t max_item_count_;
-  json items_ = json::array();
-  size_t text_bytes_ = 0;
-  std::optional<std::string> next_cursor_;
-};
-
-json describe_entry(const RevisionReader& revision, const git::TreeEntry* entry) {
-  if (entry == nullptr) {
-    return nullptr;
-  }
-  const char* type = entry->is_tree()                   ? "directory"
-                     : entry->is_gitlink()              ? "submodule"
-                     : entry->mode == git::kModeSymlink ? "link"
-                                                        : "file";
-  return {{"type", type},
-          {"mode", fmt::format("{:06o}", entry->mode)},
-          {"id", entry->id.to_hex()},
-          {"size", entry->is_blob() ? json(revision.get_blob_info(entry->id).size) : json()}};
-}
 
 // Git sorts a directory as its name and a slash.
 std::string make_sort_key(std::string_view path, bool is_directory) {
@@ -83,23 +38,37 @@ json describe_person(std::string_view header_value) {
   return {{"name", person.name}, {"email", person.email}, {"unix_time", person.unix_time}};
 }
 
-PageRequest PageRequest::parse(const net::Request& request) {
-  PageRequest page;
-  if (request.parameters.contains("limit")) {
-    page.item_count = request.get_unsigned_parameter("limit");
+json describe_entry(const RevisionReader& revision, const git::TreeEntry* entry) {
+  if (entry == nullptr) {
+    return nullptr;
   }
-  if (page.item_count == 0 || page.item_count > kMaxItemCount) {
-    throw Error(ErrorCode::invalid_input, "limit is {}; expected 1 to {}", page.item_count,
-                kMaxItemCount);
-  }
-  if (request.parameters.contains("cursor")) {
-    const std::optional<Bytes> cursor = decode_hex(request.get_parameter("cursor"));
-    if (!cursor) {
-      throw Error(ErrorCode::invalid_input, "cursor is not the next_cursor of a page");
+  const char* type = entry->is_tree()                   ? "directory"
+                     : entry->is_gitlink()              ? "submodule"
+                     : entry->mode == git::kModeSymlink ? "link"
+                                                        : "file";
+  return {{"type", type},
+          {"mode", fmt::format("{:06o}", entry->mode)},
+          {"id", entry->id.to_hex()},
+          {"size", entry->is_blob() ? json(revision.get_blob_info(entry->id).size) : json()}};
+}
+
+json describe_path(const RevisionReader& revision, std::string_view path) {
+  const git::PathEntry found = revision.get_entry(path);
+  const git::TreeEntry entry{.mode = found.mode, .id = found.id};
+  json result = describe_entry(revision, &entry);
+  result["revision"] = revision.get_id().to_hex();
+  return result;
+}
+
+json list_profile_page(const RevisionReader& revision, const PageRequest& page) {
+  PageBuilder builder(page);
+  for (const std::string& name :
+       git::ProfileReader(revision.get_objects(), revision.get_tree()).list_names()) {
+    if (name >= page.cursor && builder.reserve_item(name, name.size())) {
+      builder.add_item({{"name", name}});
     }
-    page.cursor = *cursor;
   }
-  return page;
+  return builder.take_page(revision);
 }
 
 json list_directory_page(const RevisionReader& revision, std::string_view path,

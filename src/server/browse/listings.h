@@ -2,22 +2,17 @@
 
 #pragma once
 
-#include <nlohmann/json.hpp>
-
-#include "server/browse/revision_reader.h"
+#include "git/tree.h"
+#include "server/browse/page.h"
 
 namespace weir::server {
 
-struct PageRequest {
-  static constexpr uint64_t kDefaultItemCount = 100;
-  static constexpr uint64_t kMaxItemCount = 1000;
+// Null for no entry.
+nlohmann::json describe_entry(const RevisionReader& revision, const git::TreeEntry* entry);
+// Throws not_found.
+nlohmann::json describe_path(const RevisionReader& revision, std::string_view path);
 
-  uint64_t item_count = kDefaultItemCount;
-  Bytes cursor;  // Where the previous page has ended, or empty.
-
-  // Reads the query parameters "limit" and "cursor". Throws invalid_input.
-  static PageRequest parse(const net::Request& request);
-};
+nlohmann::json list_profile_page(const RevisionReader& revision, const PageRequest& page);
 
 // These throw not_found if `path` is no directory, or the revision is no commit.
 nlohmann::json list_directory_page(const RevisionReader& revision, std::string_view path,

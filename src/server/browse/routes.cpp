@@ -6,7 +6,9 @@
 #include "server/browse/blame.h"
 #include "server/browse/content_headers.h"
 #include "server/browse/file_diff.h"
+#include "server/browse/file_name_index.h"
 #include "server/browse/listings.h"
+#include "server/browse/state_listings.h"
 #include "server/browse/tree_archive.h"
 #include "server/http/json_body.h"
 #include "util/text.h"
@@ -125,35 +127,48 @@ struct BrowseQuery {
 struct JsonEndpoint {
   std::string_view name;
   bool has_path;
-  nlohmann::json (*answer_query)(const BrowseQuery& query);
+  std::function<nlohmann::json(const BrowseQuery& query)> answer_query;
 };
 
-constexpr std::array<JsonEndpoint, 6> kJsonEndpoints = {{
-    {"tree", true,
-     [](const BrowseQuery& query) {
-       return list_directory_page(query.revision, query.path, PageRequest::parse(query.request));
-     }},
-    {"commits", false,
-     [](const BrowseQuery& query) {
-       return list_commit_page(query.revision, PageRequest::parse(query.request));
-     }},
-    {"changes", false,
-     [](const BrowseQuery& query) {
-       return list_change_page(query.revision, query.get_base_tree(),
-                               PageRequest::parse(query.request));
-     }},
-    {"diff", true,
-     [](const BrowseQuery& query) {
-       return describe_file_diff(query.revision, query.get_base_tree(), query.path);
-     }},
-    {"history", true,
-     [](const BrowseQuery& query) {
-       return list_history_page(query.revision, query.path, query.follows_renames(),
-                                PageRequest::parse(query.request));
-     }},
-    {"blame", true,
-     [](const BrowseQuery& query) { return describe_blame(query.revision, query.path); }},
-}};
+std::vector<JsonEndpoint> make_json_endpoints() {
+  return {
+      {"entry", true,
+       [](const BrowseQuery& query) { return describe_path(query.revision, query.path); }},
+      {"files", false,
+       [index = std::make_shared<FileNameIndex>()](const BrowseQuery& query) {
+         return index->list_file_page(query.revision, query.request.get_parameter("query"),
+                                      PageRequest::parse(query.request));
+       }},
+      {"profiles", false,
+       [](const BrowseQuery& query) {
+         return list_profile_page(query.revision, PageRequest::parse(query.request));
+       }},
+      {"tree", true,
+       [](const BrowseQuery& query) {
+         return list_directory_page(query.revision, query.path, PageRequest::parse(query.request));
+       }},
+      {"commits", false,
+       [](const BrowseQuery& query) {
+         return list_commit_page(query.revision, PageRequest::parse(query.request));
+       }},
+      {"changes", false,
+       [](const BrowseQuery& query) {
+         return list_change_page(query.revision, query.get_base_tree(),
+                                 PageRequest::parse(query.request));
+       }},
+      {"diff", true,
+       [](const BrowseQuery& query) {
+         return describe_file_diff(query.revision, query.get_base_tree(), query.path);
+       }},
+      {"history", true,
+       [](const BrowseQuery& query) {
+         return list_history_page(query.revision, query.path, query.follows_renames(),
+                                  PageRequest::parse(query.request));
+       }},
+      {"blame", true,
+       [](const BrowseQuery& query) { return describe_blame(query.revision, query.path); }},
+  };
+}
 
 void serve_json(const BrowseRouteParts& parts, const JsonEndpoint& endpoint, net::Request& request,
                 net::Response& response) {
@@ -166,6 +181,22 @@ void serve_json(const BrowseRouteParts& parts, const JsonEndpoint& endpoint, net
   send_json(response, endpoint.answer_query({parts, request, revision, path}));
 }
 
+void serve_state_page(const BrowseRouteParts& parts,
+                      nlohmann::json (*list_page)(const RefSnapshot&, const net::Request&),
+                      net::Request& request, net::Response& response) {
+  const RefSnapshot refs = parts.repositories.get_repository(request)->read_refs();
+  const auto ticket = parts.admission.admit(CostClass::browse);
+  set_user_content_headers(/*is_immutable=*/false, response.headers);
+  send_json(response, list_page(refs, request));
+}
+
+void serve_repositories(const BrowseRouteParts& parts, net::Request& request,
+                        net::Response& response) {
+  const replication::StatePtr state = parts.repositories.get_replica().read_current_state();
+  set_user_content_headers(/*is_immutable=*/false, response.headers);
+  send_json(response, list_readable_repositories(*state, request));
+}
+
 }  // namespace
 
 void register_browse_routes(Router& router, const BrowseRouteParts& parts) {
@@ -173,7 +204,13 @@ void register_browse_routes(Router& router, const BrowseRouteParts& parts) {
                     std::bind_front(serve_raw_file, parts)});
   router.add_route({"GET", "/{repository}.git/archive/{location...}", Access::read,
                     std::bind_front(serve_archive, parts)});
-  for (const JsonEndpoint& endpoint : kJsonEndpoints) {
+  router.add_route(
+      {"GET", "/browse/v1/repositories", Access::user, std::bind_front(serve_repositories, parts)});
+  router.add_route({"GET", "/{repository}.git/browse/v1/refs", Access::read,
+                    std::bind_front(serve_state_page, parts, list_ref_page)});
+  router.add_route({"GET", "/{repository}.git/browse/v1/locks", Access::read,
+                    std::bind_front(serve_state_page, parts, list_lock_page)});
+  for (const JsonEndpoint& endpoint : make_json_endpoints()) {
     router.add_route(
         {"GET", fmt::format("/{{repository}}.git/browse/v1/{}/{{location...}}", endpoint.name),
          Access::read, std::bind_front(serve_json, parts, endpoint)});

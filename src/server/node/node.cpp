@@ -28,6 +28,7 @@
 #include "server/tier/routes.h"
 #include "server/upload_pack/routes.h"
 #include "server/watch/routes.h"
+#include "server/web/routes.h"
 #include "util/retry.h"
 #include "util/text.h"
 
@@ -264,6 +265,7 @@ void Node::register_routes() {
   register_lfs_lock_routes(router_, {replica_, repositories_, admission_});
   register_watch_routes(router_, replica_, admission_, drain_source_.get_token());
   register_promise_routes(router_, {replica_, repositories_, admission_});
+  register_web_routes(router_);
   register_prefetch_routes(router_, {repositories_, admission_});
   register_browse_routes(router_, {repositories_, admission_, edge_cache_.get()});
   if (peers_.is_edge()) {

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "replication/log/barrier_count.h"
+#include "server/http/browser_session.h"
 #include "server/http/credentials.h"
 #include "server/peer/node_history.h"
 #include "util/clock.h"
@@ -85,6 +86,7 @@ void RequestDispatcher::dispatch_request(net::Request& request, net::Response& r
   const Clock::time_point start = Clock::now();
   const uint64_t barrier_count = replication::thread_barrier_count;
   try {
+    apply_browser_policy(request, response);
     router_.dispatch(request, response);
   } catch (const std::exception& exception) {
     record_error(request, to_error(exception));

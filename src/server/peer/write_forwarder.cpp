@@ -20,7 +20,8 @@ constexpr PeerTimeouts kForwardTimeouts{.silent = 10s, .busy = 1h};
 constexpr PeerTimeouts kProbeTimeouts{.silent = 2s, .busy = 4s};
 constexpr size_t kRelayBufferBytes = 64 * kKibibyte;
 
-constexpr std::array kRequestHeaders = {"Authorization", "Content-Type", "Accept", "Git-Protocol"};
+constexpr std::array kRequestHeaders = {"Authorization", "Content-Type", "Accept", "Git-Protocol",
+                                        "Sec-Fetch-Site"};
 constexpr std::string_view kAnyDiskParameter = "any_disk";
 constexpr std::string_view kRepositoryIdHeader = "Weir-Repository-Id";
 constexpr std::string_view kCannotLoadHeader = "Weir-Cannot-Load";

@@ -85,7 +85,7 @@ class IdentityProvider:
 def run_identity_provider(tls_directory: Path, urls: list[str]) -> Iterator[IdentityProvider]:
     """Serves with the node certificate in `tls_directory`. `urls` belong to its client."""
     script = Path(__file__).with_name("server.mjs")
-    packages = run_installer("install-identity-provider")
+    packages = run_installer("install-npm-packages", str(script.parent), "identity-provider")
     command = ["node", script, packages, tls_directory / "node.pem", tls_directory / "node-key.pem"]
     command += [f"{url}/" for url in urls]
     with subprocess.Popen(

@@ -149,6 +149,7 @@ class DevCluster {
     for (const std::string& name : repository_names) {
       fmt::print("Repository: {}/{}.git\n", get_first_url(), name);
     }
+    fmt::print("Web interface: {}/\n", get_first_url());
     if (!get_first_config().is_authentication_disabled) {
       fmt::print(
           "For clients: export GIT_SSL_CAINFO={} WEIR_TOKEN=$(cat {})\n"

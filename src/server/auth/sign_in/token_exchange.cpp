@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "net/openid_discovery.h"
 #include "replication/model/groups.h"
 #include "replication/model/users.h"
 #include "server/auth/sign_in/claim_check.h"
@@ -52,8 +51,13 @@ void TokenExchange::add_issuer(const std::string& issuer) {
   }
   const auto fetch_keys = [this, issuer] {
     const std::stop_token stop_token = stop_source_.get_token();
-    const std::string url = fetch_provider_endpoints(http_client_, issuer, stop_token).keys_url;
-    return http_client_.send(net::make_provider_request(url, stop_token)).body;
+    const net::ProviderEndpoints endpoints =
+        fetch_provider_endpoints(http_client_, issuer, stop_token);
+    if (issuer == options_.issuer) {
+      const std::scoped_lock lock(mutex_);
+      user_endpoints_ = endpoints;
+    }
+    return http_client_.send(net::make_provider_request(endpoints.keys_url, stop_token)).body;
   };
   IssuerKeys& keys =
       keys_by_issuer_.try_emplace(issuer, issuer, fetch_keys, kMinKeyFetchInterval).first->second;
@@ -66,6 +70,35 @@ void TokenExchange::add_issuer(const std::string& issuer) {
                                   spdlog::warn("{}", error.what());
                                 }
                               });
+}
+
+net::ProviderEndpoints TokenExchange::get_user_endpoints() {
+  const auto keys = keys_by_issuer_.find(options_.issuer);
+  std::unique_lock lock(mutex_);
+  if (!user_endpoints_ && keys != keys_by_issuer_.end()) {
+    lock.unlock();
+    keys->second.refresh_keys();
+    lock.lock();
+  }
+  if (!user_endpoints_ || user_endpoints_->authorization_url.empty() ||
+      user_endpoints_->token_url.empty()) {
+    throw Error(ErrorCode::invalid_input,
+                "this cluster has no identity provider that offers the code flow");
+  }
+  return *user_endpoints_;
+}
+
+std::string TokenExchange::redeem_code(const std::string& code, const std::string& code_verifier,
+                                       const std::string& redirect_uri) {
+  const nlohmann::json response = post_provider_form(http_client_, get_user_endpoints().token_url,
+                                                     {{"grant_type", "authorization_code"},
+                                                      {"client_id", options_.client_id},
+                                                      {"code", code},
+                                                      {"code_verifier", code_verifier},
+                                                      {"redirect_uri", redirect_uri}},
+                                                     stop_source_.get_token());
+  net::check_no_refusal(response);
+  return get_json_string(response, "id_token");
 }
 
 IssuedToken TokenExchange::exchange_token(std::string provider_token) {

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "net/http_client.h"
+#include "net/openid_discovery.h"
 #include "platform/threads.h"
 #include "replication/model/tokens.h"
 #include "replication/replica.h"
@@ -34,6 +35,13 @@ class TokenExchange {
   // Throws unauthenticated for a token that is not accepted, and the errors of replication::SignIn.
   IssuedToken exchange_token(std::string provider_token);
 
+  // The endpoints of the users' provider, from the latest fetch of its keys. Throws unavailable if
+  // none has succeeded, and invalid_input if there is no provider, or it has no code flow.
+  net::ProviderEndpoints get_user_endpoints();
+  // Returns the ID token for the code of a browser's sign-in, or throws unauthenticated.
+  std::string redeem_code(const std::string& code, const std::string& code_verifier,
+                          const std::string& redirect_uri);
+
  private:
   void add_issuer(const std::string& issuer);
 
@@ -44,6 +52,8 @@ class TokenExchange {
   std::stop_source stop_source_;
   net::HttpClient http_client_;
   std::map<std::string, IssuerKeys> keys_by_issuer_;  // Constant after the constructor.
+  std::mutex mutex_;                                  // Guards the field below.
+  std::optional<net::ProviderEndpoints> user_endpoints_;
   std::list<PeriodicTask> refresh_tasks_;
 };
 

@@ -1,0 +1,232 @@
+"""Each view of the web interface and its sign-in, in Chromium, through an edge."""
+
+import json
+import shutil
+
+import pytest
+from selenium.webdriver.common.keys import Keys
+from support import wait_until
+from support.browser import run_browser
+from support.identity_provider import run_sign_in_cluster
+
+pytestmark = pytest.mark.skipif(not shutil.which("npm"), reason="the provider needs npm")
+
+MARKUP = "<img src=x onerror=alert(1)>"
+ODD_NAME = f"odd #?%20 {MARKUP}.txt"
+SOURCE = "// The entry point.\nint main() {{\n  return {};\n}}\n"
+SVG = """<svg xmlns="http://www.w3.org/2000/svg" width="{0}" height="{0}">
+    <script>window.hasRun = true</script></svg>"""
+README = f"# Game\n[source](src/main.cpp) [script](javascript:alert(1)) {MARKUP}\n"
+IMAGE_WIDTHS = """return [...document.querySelectorAll("figure img")]
+    .map((image) => image.naturalWidth).join() === arguments[0]"""
+
+
+@pytest.fixture(scope="module")
+def studio(tmp_path_factory, git):
+    with run_sign_in_cluster(tmp_path_factory.mktemp("web"), voters=1, edges=1) as running:
+        source = git.init(tmp_path_factory.mktemp("source"))
+        files = {
+            ".weir/profiles/code": "src\n",
+            "README.md": README,
+            "art/hero.svg": SVG.format(16),
+            "art/hero.psd": "\0first",
+            "art/tree.psd": "\0tree",
+            "page.html": "<script>window.hasRun = true</script>",
+            "src/main.cpp": SOURCE.format(1),
+            ODD_NAME: MARKUP,
+        }
+        source.commit_files(files, "Start")
+        source.run("branch", "release/1.0")
+        source.commit_files({f"wide/{index:03}.txt": "x\n" for index in range(510)}, "Add many")
+        files = {"src/main.cpp": SOURCE.format(2), "art/hero.svg": SVG.format(32)}
+        source.commit_files(files | {"art/hero.psd": "\0second"}, f"Change {MARKUP}")
+        url = running.get_url("game", running.admin_token)
+        refs = ("HEAD:refs/heads/main", "release/1.0")
+        source.run("push", "-q", url, *refs, env={"GIT_SSL_CAINFO": running.ca_file})
+        running.page_url = f"{running.cluster.edges[0].url}/"
+        running.writer_token = running.create_token("--write", "game")
+        yield running
+
+
+@pytest.fixture(scope="module")
+def shared_browser(tmp_path_factory):
+    with run_browser(tmp_path_factory.mktemp("chromium")) as running:
+        yield running
+
+
+@pytest.fixture
+def browser(shared_browser):
+    shared_browser.driver.execute_cdp_cmd("Network.clearBrowserCookies", {})
+    shared_browser.list_script_errors()
+    yield shared_browser
+    assert shared_browser.list_script_errors() == []
+
+
+def submit_token(browser, token):
+    browser.click_element("summary", "Use an access token")
+    browser.driver.find_element("id", "token").send_keys(token, Keys.ENTER)
+
+
+def open_view(studio, browser, fragment, token=None):
+    browser.open_url(f"{studio.page_url}#/{fragment}")
+    submit_token(browser, token or studio.writer_token)
+    browser.wait_for_element(".account")
+
+
+def call_node(studio, method, path, headers, body=None):
+    node = studio.cluster.edges[0]
+    return node.send_request(
+        method, path, body=body, headers=headers, tls_context=studio.tls_context
+    )
+
+
+def call_lfs(studio, method, token, body=None):
+    headers = {"Authorization": f"Bearer {token}"}
+    content = json.dumps(body).encode() if body else None
+    return call_node(studio, method, "/game.git/info/lfs/locks", headers, content).parse_json()
+
+
+def test_code_flow_returns_to_the_view_and_sign_out_revokes_the_token(studio, browser):
+    claims = {"email": "eve@example.com", "groups": ["art"]}
+    studio.provider.run_action("set_account", subject="eve", claims=claims)
+    url = f"{studio.page_url}#/game/tree/main/src"
+    browser.open_url(url)
+    browser.click_element("button", "company account")
+    browser.wait_for_element("input[name=login]:focus")
+    browser.press_keys("eve", Keys.TAB, "unused", Keys.ENTER)
+    browser.click_element("button", "Continue")
+    browser.wait_for_texts("main .row .grow", ["main.cpp"])
+    assert browser.driver.current_url == url
+    assert "weir" not in browser.driver.execute_script("return document.cookie")
+
+    token = browser.driver.get_cookie("__Host-weir-token")["value"]
+    browser.click_element(".account summary", "eve@example.com")
+    browser.click_element("button", "Sign out")
+    browser.wait_for_element("h1", "Sign in to Weir")
+    voter = studio.cluster.voters[0]
+    wait_until(lambda: studio.get_status(voter, token) == 401, "the token is revoked")
+
+    browser.open_url(f"{studio.page_url}?code=foreign&state=foreign")
+    browser.wait_for_element("[role=alert]", "did not start in this tab")
+
+
+def test_token_shows_only_readable_repositories_until_it_is_revoked(studio, browser):
+    browser.open_url(studio.page_url)
+    submit_token(browser, "weir1_wrong")
+    browser.wait_for_element("[role=alert]", "not valid")
+    token = studio.create_token("--read", "game")
+    open_view(studio, browser, "", token)
+    browser.wait_for_texts("main .row strong", ["game"])
+    for name in ("other", "absent"):
+        browser.open_url(f"{studio.page_url}#/{name}")
+        browser.wait_for_element("[role=alert]", f'"{name}" does not exist, or ada may not read')
+    studio.run_admin("token", "revoke", token)
+    wait_until(lambda: studio.get_status(studio.cluster.edges[0], token) == 401, "it is revoked")
+    browser.click_element(".brand")
+    browser.wait_for_element("[role=alert]", "Your session has ended")
+
+
+def test_cluster_without_authentication_needs_no_sign_in(cluster, browser):
+    browser.open_url(f"{cluster.nodes[0].url}/#/{cluster.create_repository()}")
+    browser.wait_for_element("h2", "This repository is empty")
+
+
+def test_cookie_authorises_no_request_of_another_origin(studio, browser):
+    cookie = {"Cookie": f"a=b; __Host-weir-token={studio.writer_token}"}
+    statuses = {"same-origin": 200, "none": 200, "same-site": 401, "cross-site": 401, None: 401}
+    for site, status in statuses.items():
+        headers = cookie | ({"Sec-Fetch-Site": site} if site else {})
+        assert call_node(studio, "GET", "/game.git/raw/main/README.md", headers).status == status
+
+    # The provider differs from the node only in its port, so the browser attaches the cookie.
+    open_view(studio, browser, "game")
+    browser.open_url(f"{studio.provider.issuer}/jwks")
+    script = """return fetch(arguments[0], {method: "POST", mode: "no-cors",
+        credentials: "include", body: '{"path": "page.html"}'}).then(() => true)"""
+    assert browser.driver.execute_script(script, f"{studio.page_url}game.git/info/lfs/locks")
+    assert "page.html" not in str(call_lfs(studio, "GET", studio.writer_token))
+
+
+def test_keyboard_reaches_a_file_of_another_branch(studio, browser):
+    open_view(studio, browser, "game")
+    browser.wait_for_element(".markdown")
+    browser.press_keys("w")
+    browser.wait_for_texts(".panel .row", ["main", "release/1.0"])
+    browser.press_keys("1.0", Keys.ENTER)
+    browser.wait_for_element(".revisions summary", "release/1.0")
+    browser.press_keys("t")
+    browser.wait_for_element("input[aria-label='File name']:focus")
+    browser.press_keys("ART/.psd")
+    browser.wait_for_texts("main .row .grow", ["art/hero.psd", "art/tree.psd"])
+    browser.press_keys(Keys.DOWN, "j", Keys.ENTER)
+    browser.wait_for_element("h2", "This file is binary")
+    assert browser.driver.current_url.endswith("#/game/tree/release%2F1.0/art/tree.psd")
+    browser.press_keys("u")
+    browser.wait_for_texts("main .row .grow", ["hero.psd", "hero.svg", "tree.psd"])
+
+
+def test_files_have_lines_highlighting_pictures_pages_and_a_clone_command(studio, browser):
+    open_view(studio, browser, "game/tree/main/src/main.cpp?line=3")
+    browser.wait_for_texts(".line.selected .hljs-keyword", ["return"])
+    assert browser.list_texts(".line code") == SOURCE.format(2).splitlines()
+    browser.open_url(f"{studio.page_url}#/game/tree/main/art/hero.svg")
+    browser.wait_until_true(IMAGE_WIDTHS, "32")
+    browser.open_url(f"{studio.page_url}#/game/tree/main/absent")
+    browser.wait_for_element("[role=alert]", "Not found")
+
+    browser.open_url(f"{studio.page_url}#/game/tree/main/wide")
+    browser.click_element("button", "Show more")
+    browser.wait_for_texts("main .row .grow", [f"{index:03}.txt" for index in range(510)])
+    browser.click_element(".clone summary")
+    browser.wait_for_element("select")
+    browser.driver.find_element("tag name", "select").send_keys("code")
+    command = f"weir clone {studio.page_url}game.git --profile code"
+    browser.wait_for_texts(".command code", [command])
+
+
+def test_commit_shows_text_and_pictures_side_by_side_in_pages(studio, browser):
+    open_view(studio, browser, "game/commits")
+    browser.wait_for_texts(".summary", [f"Change {MARKUP}", "Add many", "Start"])
+    browser.click_element(".summary", "Change")
+    browser.wait_for_texts(".line:is(.removed, .added) code", ["  return 1;", "  return 2;"])
+    browser.wait_until_true(IMAGE_WIDTHS, "16,32")
+    browser.wait_for_element(".hint", "This file is binary")
+    browser.click_element(".commit a.id")
+    browser.click_element("button", "Show more")
+    browser.wait_for_texts(".diff summary code", [f"wide/{index:03}.txt" for index in range(100)])
+
+
+def test_content_of_users_never_runs(studio, browser):
+    open_view(studio, browser, "game")
+    browser.wait_for_texts(".markdown :is(a, img)", ["source"])
+    browser.click_element(".row", ODD_NAME)
+    browser.wait_for_texts(".line code", [MARKUP])
+    assert browser.list_script_errors() == []
+    for path in ("page.html", "art/hero.svg"):
+        browser.open_url(f"{studio.page_url}game.git/raw/main/{path}")
+        assert "hasRun" in browser.driver.page_source
+        assert browser.driver.execute_script("return window.hasRun") is None
+    browser.list_script_errors()  # The sandbox reports the script that it has blocked.
+
+
+def test_owner_releases_a_lock_and_only_a_maintainer_breaks_one(studio, browser):
+    other_token = studio.create_token("--write", "game", identity="bob")
+    call_lfs(studio, "POST", studio.writer_token, {"path": "art/hero.psd"})
+    call_lfs(studio, "POST", other_token, {"path": "art/tree.psd"})
+    open_view(studio, browser, "game/locks")
+    browser.wait_for_texts(".lock a", ["art/hero.psd", "art/tree.psd"])
+    assert browser.list_texts(".lock button") == ["Release"]
+    browser.click_element("a", "Mine")
+    browser.wait_for_texts(".lock a", ["art/hero.psd"])
+    browser.click_element(".lock button")
+    browser.click_element("dialog button", "Release the lock")
+    browser.wait_for_element(".lock output", "Released")
+
+    browser.driver.delete_all_cookies()
+    token = studio.create_token("--maintain", "game", identity="lead")
+    open_view(studio, browser, "game/locks", token)
+    browser.wait_for_texts(".lock a", ["art/tree.psd"])
+    browser.click_element(".lock button", "Break")
+    browser.click_element("dialog button", "Break the lock")
+    browser.wait_for_element(".lock output", "Released")
+    assert call_lfs(studio, "GET", token)["locks"] == []
