@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 from selenium.webdriver.common.keys import Keys
-from support import wait_until
+from support import run_weir, wait_until
 from support.browser import run_browser
 from support.identity_provider import run_sign_in_cluster
 
@@ -230,3 +230,21 @@ def test_owner_releases_a_lock_and_only_a_maintainer_breaks_one(studio, browser)
     browser.click_element("dialog button", "Break the lock")
     browser.wait_for_element(".lock output", "Released")
     assert call_lfs(studio, "GET", token)["locks"] == []
+
+
+def test_only_an_administrator_sees_the_nodes_and_their_live_traffic(studio, browser, tmp_path):
+    open_view(studio, browser, "-/cluster")
+    browser.wait_for_element("[role=alert]", "You have no access")
+    assert browser.list_texts(".tabs a") == ["Repositories"]
+
+    browser.driver.delete_all_cookies()
+    open_view(studio, browser, "", studio.admin_token)
+    browser.click_element(".tabs a", "Cluster")
+    browser.wait_for_texts(".status .badge", ["ready", "ready"])
+    environment = studio.make_environment(studio.create_token("--read", "game", identity="agent"))
+    run_weir("clone", studio.cluster.get_url("game"), tmp_path / "game", env=environment)
+    browser.wait_for_element(".status .person", "agent")
+    for plot_index in (0, 2):  # The syncs, and the bytes from nodes.
+        script = """return Chart.getChart(document.querySelectorAll("canvas")[arguments[0]])
+            .data.datasets[0].data.some((point) => point.y > 0)"""
+        browser.wait_until_true(script, plot_index)

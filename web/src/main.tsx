@@ -7,9 +7,10 @@ import { type Child, createElement, setChildren } from "./dom";
 import { shortenId } from "./format";
 import { applyStoredTheme, renderHeader } from "./header";
 import { installKeyboardHandler } from "./keyboard";
-import { parseRoute } from "./routes";
+import { CLUSTER_URL, parseRoute } from "./routes";
 import { finishCodeFlow } from "./session";
 import { ViewContext } from "./view_context";
+import { renderCluster } from "./views/cluster";
 import { renderRepositories } from "./views/repositories";
 import { renderRepositoryTabs, renderRepositoryView } from "./views/repository";
 import { renderSignIn } from "./views/sign_in";
@@ -18,13 +19,20 @@ const header = <header />;
 const main = <main tabindex="-1" />;
 let viewController = new AbortController();
 
-function renderClusterTabs(): Child {
-  return (
-    <a href="#/" aria-current="page">
+function renderClusterTabs(caller: Caller): Child {
+  const isClusterView = location.hash === CLUSTER_URL;
+  return [
+    <a href="#/" aria-current={!isClusterView && "page"}>
       <Icon name="repository" />
       Repositories
-    </a>
-  );
+    </a>,
+    caller.is_administrator && (
+      <a href={CLUSTER_URL} aria-current={isClusterView && "page"}>
+        <Icon name="server" />
+        Cluster
+      </a>
+    ),
+  ];
 }
 
 async function renderView(signal: AbortSignal, signInFailure: unknown): Promise<Child> {
@@ -50,7 +58,10 @@ async function renderView(signal: AbortSignal, signInFailure: unknown): Promise<
     setChildren(header, renderHeader(caller, repository.name, renderRepositoryTabs(context)));
     return renderRepositoryView(context);
   }
-  setChildren(header, renderHeader(caller, "", renderClusterTabs()));
+  setChildren(header, renderHeader(caller, "", renderClusterTabs(caller)));
+  if (location.hash === CLUSTER_URL) {
+    return renderCluster(signal);
+  }
   if (route.repository) {
     const message = `"${route.repository}" does not exist, or ${caller.identity} may not read it.`;
     throw new RequestError(403, message);

@@ -46,6 +46,7 @@ nlohmann::json describe_self(const StatusRouteParts& parts) {
           {"object_store_problem", describe_tier_problem(parts)},
           {"collection_problem", parts.maintainer.describe_problems()},
           {"saturation_problem", parts.sites.describe_saturation()},
+          {"activity", parts.describe_activity()},
           {"site_traffic", parts.sites.describe_traffic()},
           {"pending_upload_bytes",
            parts.tier != nullptr ? parts.tier->uploader.get_pending_bytes() : 0},

@@ -25,6 +25,7 @@ struct StatusRouteParts {
   const ReadinessCheck& readiness;
   const Maintainer& maintainer;
   SiteService& sites;
+  std::function<nlohmann::json()> describe_activity;
 };
 
 // Adds the route that reports on the whole cluster, and the peer route that it collects from. They

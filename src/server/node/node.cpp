@@ -253,7 +253,8 @@ void Node::register_routes() {
   register_swarm_routes(router_, {replica_, peers_, repositories_, admission_, sites_, metrics_});
   register_repository_routes(router_, repositories_);
   register_status_routes(router_, {replica_, repositories_, peers_, disk_, cleaner_, tier_.get(),
-                                   tier_worker_.get(), readiness_, maintainer_, sites_});
+                                   tier_worker_.get(), readiness_, maintainer_, sites_,
+                                   [this] { return dispatcher_.describe_activity(); }});
   register_site_routes(router_, replica_);
   register_maintenance_routes(router_, {replica_, peers_, repositories_, maintainer_});
   register_tier_routes(router_, replica_, peers_, tier_ ? &tier_->bucket : nullptr);

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <nlohmann/json.hpp>
+
 #include "replication/log/barrier_count.h"
 #include "server/http/browser_session.h"
 #include "server/http/credentials.h"
@@ -13,6 +15,8 @@
 
 namespace weir::server {
 namespace {
+
+constexpr size_t kTopIdentityCount = 20;
 
 // Without the query, which may be long, and without headers, which hold credentials.
 std::string describe_request(const net::Request& request) {
@@ -82,6 +86,20 @@ void RequestDispatcher::handle_request(net::Request& request, net::Response& res
                          response);
 }
 
+nlohmann::json RequestDispatcher::describe_activity() const {
+  nlohmann::json identities = nlohmann::json::array();
+  for (const IdentityUsage& usage :
+       usage_log_.list_top_identities(kTopIdentityCount, Clock::now())) {
+    identities.push_back({{"identity", usage.identity}, {"sent_bytes", usage.sent_bytes}});
+  }
+  const AdmissionStatistics transfers = admission_.get_statistics(CostClass::bulk);
+  return {{"sync_count", sync_count_.load()},
+          {"client_bytes", client_bytes_.load()},
+          {"admitted_transfer_count", transfers.admitted_count},
+          {"queued_transfer_count", transfers.queued_count},
+          {"top_identities", std::move(identities)}};
+}
+
 void RequestDispatcher::dispatch_request(net::Request& request, net::Response& response) {
   const Clock::time_point start = Clock::now();
   const uint64_t barrier_count = replication::thread_barrier_count;
@@ -110,7 +128,17 @@ void RequestDispatcher::invoke_route(const Route& route, net::Request& request,
     repository_request_count_.Increment(request.is_resumed ? 0 : 1);
     const std::shared_ptr<prometheus::Counter> source_bytes =
         sites_.start_response(request, response, admission_.is_busy());
-    response.on_body_sent = [this, source_bytes](size_t size) {
+    const bool is_from_client = !request.has_trusted_certificate && request.edge_name.empty();
+    if (is_from_client && !request.is_resumed &&
+        request.path.ends_with(wire::kHistoryPlanEndpoint)) {
+      ++sync_count_;
+    }
+    response.on_body_sent = [this, source_bytes, is_from_client,
+                             identity = request.identity](size_t size) {
+      if (is_from_client) {
+        client_bytes_ += size;
+        usage_log_.record_sent_bytes(identity, size, Clock::now());
+      }
       repository_sent_bytes_.Increment(size);
       admission_.record_sent_bytes(size);
       if (source_bytes) {

@@ -4,6 +4,7 @@
 #include "server/http/admission.h"
 #include "server/http/router.h"
 #include "server/metrics/metrics.h"
+#include "server/metrics/usage_log.h"
 #include "server/sites/site_service.h"
 
 namespace weir::server {
@@ -25,6 +26,9 @@ class RequestDispatcher {
 
   void handle_request(net::Request& request, net::Response& response);
 
+  // The field "activity" of a node in docs/operators/monitoring.md.
+  nlohmann::json describe_activity() const;
+
  private:
   void dispatch_request(net::Request& request, net::Response& response);
   void invoke_route(const Route& route, net::Request& request, net::Response& response);
@@ -38,6 +42,10 @@ class RequestDispatcher {
   Metrics& metrics_;
   prometheus::Counter& repository_request_count_;
   prometheus::Counter& repository_sent_bytes_;
+  // These three leave out the requests of other nodes.
+  std::atomic<uint64_t> sync_count_ = 0;
+  std::atomic<uint64_t> client_bytes_ = 0;
+  UsageLog usage_log_;
 };
 
 }  // namespace weir::server
