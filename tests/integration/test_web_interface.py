@@ -196,6 +196,20 @@ def test_commit_shows_text_and_pictures_side_by_side_in_pages(studio, browser):
     browser.wait_for_texts(".diff summary code", [f"wide/{index:03}.txt" for index in range(100)])
 
 
+def test_history_and_blame_lead_to_the_change_of_one_file(studio, browser):
+    open_view(studio, browser, "game/tree/main/src/main.cpp")
+    browser.click_element(".segments a", "Blame")
+    browser.wait_for_texts(".blame-range .grow", ["Start", f"Change {MARKUP}", "Start"])
+    assert browser.list_texts(".blame-range:nth-child(2) code") == ["  return 2;"]
+    browser.press_keys("h")
+    browser.wait_for_texts(".summary", [f"Change {MARKUP}", "Start"])
+    browser.click_element(".summary", "Change")
+    browser.wait_for_texts(".diff summary code", ["src/main.cpp"])
+    browser.driver.back()
+    browser.click_element(".row:has(.badge.added) a", "This version")
+    browser.wait_for_texts(".line code", SOURCE.format(1).splitlines())
+
+
 def test_content_of_users_never_runs(studio, browser):
     open_view(studio, browser, "game")
     browser.wait_for_texts(".markdown :is(a, img)", ["source"])

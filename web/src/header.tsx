@@ -15,6 +15,8 @@ const SHORTCUTS = {
   w: "Choose a branch, tag or commit",
   u: "Go up one directory",
   y: "Name the commit in the URL",
+  h: "History of this path",
+  b: "Blame",
   d: "Download the file",
   j: "Next row",
   k: "Previous row",

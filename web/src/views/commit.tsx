@@ -1,4 +1,4 @@
-import type { Page } from "../api";
+import { type Commit, type Entry, type Page, hasStatus } from "../api";
 import { CopyButton, PersonName, Time, renderPages } from "../components/controls";
 import { Notice } from "../components/states";
 import { type Child, createElement } from "../dom";
@@ -8,16 +8,38 @@ import { type Change, renderFileDiff } from "./file_diff";
 
 const PAGE_SIZE = 50;
 
+// Returns null unless the URL names a file of the commit or of its first parent.
+async function findSelectedChange(context: ViewContext, commit: Commit): Promise<Change | null> {
+  const { path } = context.route;
+  const findEntry = (id: string | undefined) =>
+    path && id
+      ? context
+          .fetch<Entry>(`entry/${id}/${path}`)
+          .catch((error: unknown) => (hasStatus(error, 404) ? null : Promise.reject(error)))
+      : null;
+  const entries = await Promise.all([findEntry(commit.parents[0]), findEntry(commit.id)]);
+  const isFile = entries.some(Boolean) && entries.every((entry) => entry?.type !== "directory");
+  return isFile ? { path, old: entries[0], new: entries[1] } : null;
+}
+
 export async function renderCommit(context: ViewContext): Promise<Child> {
   const commit = await context.fetchCommit();
   const details = commit.message.trim().replace(/^[^\n]*\s*/, "");
-  const changes = await renderPages({
-    signal: context.signal,
-    fetchPage: (cursor) =>
-      context.fetch<Page<Change>>(`changes/${commit.id}`, { limit: PAGE_SIZE, cursor }),
-    renderItem: (change) => renderFileDiff(context, commit, change),
-    emptyContent: <Notice icon="commit" title="This commit changes no file" />,
-  });
+  const selectedChange = await findSelectedChange(context, commit);
+  const changes = selectedChange
+    ? [
+        renderFileDiff(context, commit, selectedChange),
+        <a class="button" href={context.makeUrlAt(commit.id, "commit")}>
+          Show all changes of this commit
+        </a>,
+      ]
+    : await renderPages({
+        signal: context.signal,
+        fetchPage: (cursor) =>
+          context.fetch<Page<Change>>(`changes/${commit.id}`, { limit: PAGE_SIZE, cursor }),
+        renderItem: (change) => renderFileDiff(context, commit, change),
+        emptyContent: <Notice icon="commit" title="This commit changes no file" />,
+      });
   return [
     <div class="card commit">
       <div class="message">

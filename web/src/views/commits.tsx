@@ -1,3 +1,5 @@
+// The commits of a branch, or those that have changed one path.
+
 import type { Commit, Page } from "../api";
 import { PersonName, Time, renderPages } from "../components/controls";
 import { PathBar } from "../components/path_bar";
@@ -8,10 +10,23 @@ import type { ViewContext } from "../view_context";
 
 const PAGE_SIZE = 50;
 
+// Only a path's history has the further fields.
+type HistoryItem = Commit & { path?: string; change?: string; old_path?: string | null };
+
+function renderChange({ change, old_path: oldPath }: HistoryItem): Child {
+  return [
+    change === "added" && <span class="badge added">Added</span>,
+    change === "deleted" && <span class="badge removed">Removed</span>,
+    oldPath && <span class="badge modified">Renamed from {oldPath}</span>,
+  ];
+}
+
 export async function renderCommits(context: ViewContext): Promise<Child> {
   const { id } = await context.fetchCommit();
+  const { path } = context.route;
+  const endpoint = path ? `history/${id}/${path}` : `commits/${id}`;
   let lastDate = "";
-  const renderCommit = (commit: Commit): Child => {
+  const renderCommit = (commit: HistoryItem): Child => {
     const date = formatDate(commit.committer.unix_time);
     const heading = date !== lastDate && <h2 class="card-header date">{date}</h2>;
     lastDate = date;
@@ -19,19 +34,26 @@ export async function renderCommits(context: ViewContext): Promise<Child> {
       heading,
       <div class="row tall">
         <div class="grow">
-          <a class="plain summary" data-row href={context.makeUrlAt(commit.id, "commit")}>
+          <a
+            class="plain summary"
+            data-row
+            href={context.makeUrlAt(commit.id, "commit", commit.path)}
+          >
             {getSummary(commit.message)}
           </a>
           <div class="byline">
             <PersonName person={commit.author} />
             <Time unixTime={commit.committer.unix_time} />
             {commit.parents.length > 1 && <span class="badge">Merge</span>}
+            {renderChange(commit)}
           </div>
         </div>
         <span class="id">{shortenId(commit.id)}</span>
-        <a class="button" href={context.makeUrlAt(commit.id, "tree")}>
-          Browse
-        </a>
+        {commit.change !== "deleted" && (
+          <a class="button" href={context.makeUrlAt(commit.id, "tree", commit.path)}>
+            {path ? "This version" : "Browse"}
+          </a>
+        )}
       </div>,
     ];
   };
@@ -41,7 +63,7 @@ export async function renderCommits(context: ViewContext): Promise<Child> {
       signal: context.signal,
       class: "card",
       fetchPage: (cursor) =>
-        context.fetch<Page<Commit>>(`commits/${id}`, { limit: PAGE_SIZE, cursor }),
+        context.fetch<Page<HistoryItem>>(endpoint, { limit: PAGE_SIZE, cursor }),
       renderItem: renderCommit,
       emptyContent: <Notice icon="clock" title="No commit has changed this path" />,
     }),

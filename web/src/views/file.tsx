@@ -49,11 +49,16 @@ export function renderFileTabs(context: ViewContext, currentLabel: string): Chil
   const urls = {
     Preview: hasPreview && context.makeUrl("tree", path),
     Text: context.makeUrl("tree", path, { text: Number(hasPreview) }),
+    Blame: context.makeUrl("blame", path),
   };
   return Object.entries(urls).map(
     ([label, url]) =>
       url && (
-        <a href={url} aria-current={label === currentLabel && "page"}>
+        <a
+          href={url}
+          aria-current={label === currentLabel && "page"}
+          data-shortcut={label === "Blame" && "b"}
+        >
           {label}
         </a>
       ),

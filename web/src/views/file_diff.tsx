@@ -68,7 +68,9 @@ async function renderDifference(
   if (change.old && change.old.id === change.new?.id) {
     return (
       <p class="hint">
-        Only the mode has changed, from {change.old.mode} to {change.new.mode}.
+        {change.old.mode === change.new.mode
+          ? "This file equals that of the first parent."
+          : `Only the mode has changed, from ${change.old.mode} to ${change.new.mode}.`}
       </p>
     );
   }

@@ -5,6 +5,7 @@ import { Icon, type IconName } from "../components/icon";
 import { Notice } from "../components/states";
 import { type Child, createElement } from "../dom";
 import type { ViewContext } from "../view_context";
+import { renderBlame } from "./blame";
 import { Command, getCloneUrl } from "./clone_menu";
 import { renderCommit } from "./commit";
 import { renderCommits } from "./commits";
@@ -21,6 +22,7 @@ const TABS: { view: string; label: string; icon: IconName; shortcut: string }[] 
 
 const VIEWS = new Map([
   ["tree", { tab: "tree", render: renderTree }],
+  ["blame", { tab: "tree", render: renderBlame }],
   ["commits", { tab: "commits", render: renderCommits }],
   ["commit", { tab: "commits", render: renderCommit }],
   ["locks", { tab: "locks", render: renderLocks }],

@@ -115,6 +115,10 @@ export async function renderTree(context: ViewContext): Promise<Child> {
       <a class="button" href={context.makeUrlAt(commit.id, "tree", path)} data-shortcut="y">
         Permalink
       </a>
+      <a class="button" href={context.makeUrl("commits", path)} data-shortcut="h">
+        <Icon name="clock" />
+        History
+      </a>
       {isDirectory && <CloneMenu context={context} commitId={commit.id} />}
     </PathBar>,
     isDirectory
