@@ -33,6 +33,7 @@ REPOSITORY_ROUTES = {
         POST:landing POST:watch POST:info/lfs/objects/batch
         GET:browse/v1/entry/{location...} GET:browse/v1/files/{location...}
         GET:browse/v1/profiles/{location...} GET:browse/v1/refs GET:browse/v1/locks
+        GET:browse/v1/history/{location...} GET:browse/v1/blame/{location...}
         GET:raw/{location...} GET:archive/{location...}
         GET:browse/v1/tree/{location...} GET:browse/v1/commits/{location...}
         GET:browse/v1/changes/{location...} GET:browse/v1/diff/{location...}
