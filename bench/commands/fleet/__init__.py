@@ -160,7 +160,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     group.add_argument("--load-seconds", type=float, default=15, help="of pushes after the merge")
     group.add_argument("--fault", choices=FAULTS, help="of the daemons that serve other hosts")
     group.add_argument("--fault-percent", type=int, default=5, help="of the agents")
-    group.add_argument("--fault-delay", type=float, default=1, help="seconds until a pause")
+    group.add_argument("--fault-delay", type=float, default=1, help="seconds until a signal")
     group.add_argument("--fault-server", type=int, default=-1, help="a server that pauses too")
     group.add_argument("--seed", type=int, default=1)
     parser.set_defaults(work_dir=Path(os.environ.get("TMPDIR", "/var/tmp")) / "weir-fleet")

@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, Optional, Sequence
 
+from commands.fleet.faults import draw_fault
 from commands.fleet.machine import Machine, Record
 from commands.fleet.plan import BRANCH, ExpectedFile, list_cone_files
 from commands.fleet.usage import SECTOR_BYTES
@@ -56,8 +57,7 @@ class Agent:
         self.profile = draw_skewed(self.generator, names) if self.scenario.profiles else None
         draw = self.generator.randrange(100)
         self.is_virtual = draw < self.scenario.virtual_percent and not self.uses_git
-        draw = random.Random(f"fault {self.scenario.seed} {machine.index} {index}").randrange(100)
-        self.is_faulty = bool(self.scenario.fault) and draw < self.scenario.fault_percent
+        self.fault = draw_fault(self.scenario, machine.index, index)
         # Set if the workspace should be at another commit than the plan's target.
         self.expected_commit: Optional[str] = None
         self.report: Record = {}

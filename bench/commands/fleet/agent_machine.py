@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Callable, Sequence, TypeVar
 
 from commands.fleet.agent import Agent, make_home_variables
-from commands.fleet.faults import pause_processes, start_daemon
+from commands.fleet.faults import SIGNALS, signal_processes, start_daemon
 from commands.fleet.machine import POLL_INTERVAL_SECONDS, RETRY_INTERVAL_SECONDS, Machine, Record
 from commands.fleet.machine import TIMEOUT_SECONDS
 from commands.fleet.plan import BRANCH
@@ -72,7 +72,7 @@ class AgentMachine(Machine):
     def stop_idle_daemons(self, agents: list[Agent]) -> list[Agent]:
         """A daemon that served the clones would have ended before a real storm. A faulty
         host's daemon is replaced in any case."""
-        idle_agents = [agent for agent in agents if agent.is_faulty or not agent.is_virtual]
+        idle_agents = [agent for agent in agents if agent.fault or not agent.is_virtual]
         for agent in idle_agents:
             agent.programs.run_weir(agent.home, "daemon", "stop")
         return idle_agents
@@ -81,11 +81,11 @@ class AgentMachine(Machine):
         agents = self.create_agents()
         for agent in agents if self.scenario.read_percent else []:
             agent.plan_job()
-        daemon_ids = [
-            start_daemon(agent.programs, agent.home, self.scenario)
+        faults = {
+            start_daemon(agent.programs, agent.home, agent.fault): agent.fault
             for agent in self.stop_idle_daemons(agents)
-            if agent.is_faulty
-        ]
+            if agent.fault
+        }
         followers = [agent for agent in agents if self.scenario.follow and not agent.uses_git]
         start_usage = read_usage()
         for agent in followers:
@@ -94,7 +94,7 @@ class AgentMachine(Machine):
         target = self.plan.target
         self.wait_for_branch(self.index, target, POLL_INTERVAL_SECONDS)
         ahead_usage = read_usage_since(start_usage)
-        with pause_processes(daemon_ids, self.scenario):
+        with signal_processes(faults, self.scenario):
             record = self.measure_agents(agents, lambda agent: agent.sync(target), "synced")
         follower_usages = [agent.stop_following() for agent in followers]
         return record | {"ahead_usage": ahead_usage, "follower_usages": follower_usages}
@@ -150,7 +150,7 @@ class AgentMachine(Machine):
             try:
                 update(agent)
                 record: Record = {"tree_seconds": time.time() - start_time, "report": agent.report}
-                record["is_paused"] = agent.is_faulty and self.scenario.fault == "pause"
+                record["is_interrupted"] = agent.fault in SIGNALS
                 agent.run_job()
                 return record | {"job_seconds": time.time() - start_time}
             except (BenchmarkError, OSError) as error:

@@ -59,7 +59,7 @@ def summarize_run(records: list[Record]) -> dict[str, float]:
         print(failure, file=sys.stderr)
     metrics: dict[str, float] = {"agents": len(agents), "failures": len(agents) - len(verified)}
     metrics["timeouts"] = sum(agent.get("is_timeout", False) for agent in agents)
-    verified = [agent for agent in verified if not agent.get("is_paused")]
+    verified = [agent for agent in verified if not agent.get("is_interrupted")]
     if not verified:
         return metrics
     for name in ("tree", "job"):

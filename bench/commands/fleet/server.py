@@ -10,7 +10,7 @@ import sys
 import time
 from typing import Any
 
-from commands.fleet.faults import pause_processes
+from commands.fleet.faults import signal_processes
 from commands.fleet.machine import POLL_INTERVAL_SECONDS, TIMEOUT_SECONDS, Record, SourceMachine
 from commands.fleet.plan import BRANCH
 from commands.fleet.usage import UsageSampler, read_usage, read_usage_since
@@ -132,8 +132,8 @@ class ServerMachine(SourceMachine):
         self.wait_for_branch(self.index, self.plan.target, POLL_INTERVAL_SECONDS)
         push_seconds = time.time() - push_start_time
         group = -int((self.directory / "pid").read_text())
-        paused_groups = [group] * (self.index == self.scenario.fault_server)
-        with UsageSampler() as sampler, pause_processes(paused_groups, self.scenario):
+        faults = {group: "pause"} if self.index == self.scenario.fault_server else {}
+        with UsageSampler() as sampler, signal_processes(faults, self.scenario):
             self.wait_for_stage("synced", time.time() + self.scenario.load_seconds)
         return {
             "is_pusher": self.index == 0,

@@ -26,7 +26,7 @@ def sum_usages(usages: Iterable[Usage]) -> Usage:
 
 def list_verified_agents(machines: list[Record]) -> list[Record]:
     agents = (agent for machine in machines for agent in machine["agents"])
-    return [agent for agent in agents if "failure" not in agent and not agent["is_paused"]]
+    return [agent for agent in agents if "failure" not in agent and not agent["is_interrupted"]]
 
 
 def get_end_seconds(machine: Record) -> float:
