@@ -103,6 +103,61 @@ def test_merge_of_followed_branch_downloads_only_its_own_objects(origin, host_st
     check_synced(origin, workspace)
 
 
+def make_agent_change(seed):
+    """Edits of every small file, a blob that is a piece of its own, and one of chunks."""
+    generator = random.Random(seed)
+    edits = {name: data + b"edit" for name, data in make_files("src", 0).items()}
+    return edits | {"src/mid": generator.randbytes(300_000), "big": generator.randbytes(9 << 20)}
+
+
+def test_agent_takes_a_merge_from_followed_pieces(origin, host_store):
+    workspace = clone_follower(origin, "--agent", patterns=["topic/*", "HEAD"])
+    push_topic(origin, make_agent_change(1))
+    origin.commit(make_files("art", 2, 5))
+    wait_until_followed(workspace)
+    assert get_following(workspace)["received_bytes"] < (9 << 20) + 300_000 + 40 * FILE_BYTES
+
+    assert sync(workspace, merge_topic(origin))["received_bytes"] < MAX_MERGE_BYTES
+
+    origin.check_workspace(workspace, "main")
+    wait_until_followed(workspace)
+    assert not list(host_store.glob("*/followed-1/*/pieces/*"))
+
+
+@pytest.mark.parametrize("damage", ["flip", "truncate", "remove", "edit"])
+def test_agent_replaces_unusable_followed_pieces(origin, host_store, damage):
+    workspace = clone_follower(origin, "--agent")
+    push_topic(origin, make_agent_change(1))
+    wait_until_followed(workspace)
+    run_weir("daemon", "stop")
+    paths = [path for path in host_store.glob("*/followed-1/*/pieces/*") if not path.suffix]
+    assert paths
+    for path in paths if damage != "edit" else [workspace.path / "src/0/0"]:
+        data = bytearray(path.read_bytes())
+        data[len(data) // 2] ^= 1
+        path.chmod(0o644)
+        path.write_bytes(data[: len(data) // 2] if damage == "truncate" else data)
+        if damage == "remove":
+            path.unlink()
+
+    sync(workspace, "--force", merge_topic(origin))
+
+    origin.check_workspace(workspace, "main")
+
+
+def test_follower_holds_a_watch_and_needs_no_command_to_see_a_push(git, start_cluster, tmp_path):
+    cluster = start_cluster(voters=1)
+    origin = Origin(git, tmp_path, cluster.get_url(cluster.create_repository()))
+    workspace = clone_follower(origin)
+    node = cluster.nodes[0]
+    wait_until(lambda: node.get_metric("weir_http_suspended_requests") == 1, "the watch is open")
+    push_topic(origin, make_files("src", 1))
+    wait_until(
+        lambda: get_following(workspace, "--offline")["stored_bytes"] > 200 * FILE_BYTES,
+        "the branch is followed",
+    )
+
+
 def test_mount_reads_followed_content_without_the_cluster(git, start_cluster, tmp_path):
     cluster = start_cluster()
     origin = Origin(git, tmp_path, cluster.get_url(cluster.create_repository()))

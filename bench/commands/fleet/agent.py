@@ -82,7 +82,9 @@ class Agent:
             options += ["--agent"] if self.scenario.agent_workspaces else []
             options += ["--profile", self.profile] if self.profile else []
             options += ["--no-flush"] if self.scenario.no_flush else []
-            options += ["--filter", self.scenario.filter] if self.scenario.filter else []
+            # A follower needs every tree, which `--agent` would omit.
+            object_filter = self.scenario.filter or ("blob:none" if self.scenario.follow else "")
+            options += ["--filter", object_filter] if object_filter else []
             options += ["--virtual"] if self.is_virtual else []
             options += ["--read-list", str(self.read_list)] if self.read_list else []
             options += ["--revision", revision] if revision != BRANCH else []

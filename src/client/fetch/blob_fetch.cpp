@@ -15,6 +15,9 @@ std::vector<std::unique_ptr<BlobSource>> create_sources(const BlobTransfer& tran
   if (transfer.get_context().host_store && transfer.get_store() != nullptr) {
     sources.push_back(create_host_store_source());
   }
+  if (transfer.get_context().host_store && transfer.is_staging()) {
+    sources.push_back(create_followed_piece_source());
+  }
   if (!transfer.get_request().uses_only_host_store) {
     sources.push_back(create_bundle_source());
     sources.push_back(create_id_source());

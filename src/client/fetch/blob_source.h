@@ -25,6 +25,8 @@ void fetch_from_sources(BlobTransfer& transfer);
 // The packs and stored responses of the host store, which must not be null. Commands that ask for
 // overlapping blobs at once take turns, so only the first downloads those.
 std::unique_ptr<BlobSource> create_host_store_source();
+// The pieces that followers have fetched into the host store, which must not be null.
+std::unique_ptr<BlobSource> create_followed_piece_source();
 // The bundles of the plan for BlobRequest::checkout, from other hosts or from nodes.
 std::unique_ptr<BlobSource> create_bundle_source();
 // Requests by id, in batches.

@@ -192,11 +192,14 @@ class HistoryImport {
 
 }  // namespace
 
+Path get_followed_root(HostStore& host_store) {
+  return host_store.get_directory().get_path("followed-1");
+}
+
 Path get_followed_directory(HostStore& host_store, LocalRepository& repository) {
   const Path& git_dir = repository.get_directory().git_dir;
   const FileId id = get_file_status(open_directory_reference(git_dir)).id;
-  return host_store.get_directory().get_path(
-      fmt::format("followed-1/{:x}-{:x}", id.device, id.inode));
+  return get_followed_root(host_store) / fmt::format("{:x}-{:x}", id.device, id.inode);
 }
 
 void write_checked_file(const Path& path, ByteView content) {

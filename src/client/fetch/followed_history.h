@@ -16,6 +16,8 @@ namespace weir::client {
 
 class HostStore;
 
+// The parent of the followed directories of all workspaces.
+Path get_followed_root(HostStore& host_store);
 // The directory in `host_store` for the followed data of `repository`. A rename of the workspace
 // does not change it. Nothing relies on its belonging to that workspace.
 Path get_followed_directory(HostStore& host_store, LocalRepository& repository);

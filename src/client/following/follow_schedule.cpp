@@ -25,4 +25,9 @@ std::vector<wire::Ref> FollowSchedule::select_values(std::vector<wire::Ref> refs
   return refs;
 }
 
+bool FollowSchedule::is_due(const std::string& ref_name, Clock::time_point now) const {
+  const auto entry = selections_.find(ref_name);
+  return entry == selections_.end() || now - entry->second.time >= kMinRefFetchInterval;
+}
+
 }  // namespace weir::client

@@ -1,5 +1,4 @@
-// When a follower lists its refs and fetches them. Polling holds no thread of a node and no
-// position in a history (journal/following.md).
+// When a follower fetches its refs (journal/following.md).
 
 #pragma once
 
@@ -11,6 +10,8 @@
 namespace weir::client {
 
 inline constexpr Milliseconds kFollowPollInterval = std::chrono::seconds(10);
+// Of rounds that a watch starts.
+inline constexpr Milliseconds kMinRoundInterval = std::chrono::seconds(2);
 // A ref that moves all the time is fetched at the first poll after this, whatever its rate.
 inline constexpr Milliseconds kMinRefFetchInterval = std::chrono::seconds(35);
 
@@ -24,6 +25,8 @@ class FollowSchedule {
   // Returns `refs`, each with the value to follow at `now`. That is its last such value, if it took
   // that one less than kMinRefFetchInterval ago.
   std::vector<wire::Ref> select_values(std::vector<wire::Ref> refs, Clock::time_point now);
+  // Whether select_values() would take a new value of the ref at `now`.
+  bool is_due(const std::string& ref_name, Clock::time_point now) const;
 
  private:
   struct Selection {

@@ -11,6 +11,7 @@
 #include "client/following/follow_throttle.h"
 #include "client/following/followed_blobs.h"
 #include "client/following/history_cache.h"
+#include "client/following/piece_cache.h"
 #include "client/host_store/eviction.h"
 #include "client/store/staged_file.h"
 #include "client/workspace/history/tracking.h"
@@ -31,6 +32,8 @@ constexpr size_t kMaxActiveRefCount = 256;
 // A branch is often deleted when it is merged, just before its data is used.
 constexpr std::chrono::seconds kUnusedDataLifetime = std::chrono::hours(1);
 constexpr std::chrono::hours kSuspensionDuration{1};
+// A watch has no event when another branch becomes the default one.
+constexpr std::chrono::minutes kMaxListingAge{2};
 
 FetchContext create_background_context(LocalRepository& repository, Progress& progress) {
   RemoteOptions options = load_workspace_remote_options(repository);
@@ -56,7 +59,8 @@ class FollowRound final : private git::ObjectSource {
         state_(state),
         throttle_(host_store_, follower.bytes_per_second_),
         history_(directory, repository),
-        blobs_(directory, repository, host_store_) {}
+        blobs_(directory, repository, host_store_),
+        pieces_(directory) {}
 
   void fetch_refs(std::vector<wire::Ref> refs) {
     state_.clear_complete_tips();
@@ -89,11 +93,16 @@ class FollowRound final : private git::ObjectSource {
       }
     }
     blobs_.compact_packs(needed_ids, min_unix_time);
+    pieces_.remove_unused_pieces(refs, find_commit_tree(head_), min_unix_time);
     const std::map<std::string, git::ObjectId> old_tips =
         std::exchange(follower_.complete_tips_, {});
     for (size_t index = 0; index < refs.size(); ++index) {
       const wire::Ref& ref = refs[index];
       const auto fetch_content = [&] {
+        if (!keeps_blobs_) {
+          fetch_pieces(ref, std::move(requests[index]));
+          return;
+        }
         // Other followers request the same step, and its deltas are smaller than those from HEAD.
         if (const auto old = old_tips.find(ref.name);
             old != old_tips.end() && history_.has_history(old->second)) {
@@ -208,6 +217,27 @@ class FollowRound final : private git::ObjectSource {
     }
   }
 
+  // The workspace has no objects to apply deltas to. Large blobs are packs all the same.
+  void fetch_pieces(const wire::Ref& ref, BlobRequest request) {
+    if (request.blobs.empty()) {
+      return;
+    }
+    request.base_commit = request.checkout->base_tree ? head_ : std::nullopt;
+    request.target_commit = ref.id;
+    std::vector<RequestedBlob> large_blobs;
+    run_transfer([&] {
+      large_blobs = pieces_.fetch_pieces(follower_.context_, ref.name, request, throttle_);
+    });
+    fetch_blobs({.blobs = std::move(large_blobs), .thread_count = request.thread_count});
+  }
+
+  // Returns a zero id unless `id` is a commit.
+  git::ObjectId find_commit_tree(const std::optional<git::ObjectId>& id) const {
+    const ObjectStore& objects = history_.get_objects();
+    return id && objects.find_type(*id) == git::ObjectType::commit ? git::peel_to_tree(objects, *id)
+                                                                   : git::ObjectId(get_algorithm());
+  }
+
   // Returns 0 unless `id` is a commit.
   int64_t read_commit_time(const git::ObjectId& id) const {
     const std::optional<git::Object> object = history_.get_objects().try_read(id);
@@ -223,10 +253,7 @@ class FollowRound final : private git::ObjectSource {
     if (objects.find_type(tip) != git::ObjectType::commit) {
       return {};
     }
-    const git::ObjectId base_tree = base && objects.find_type(*base) == git::ObjectType::commit
-                                        ? git::peel_to_tree(objects, *base)
-                                        : git::ObjectId(tip.get_algorithm());
-    return plan_followed_blobs(objects, base_cone, base_tree, resolve_cone(tip),
+    return plan_followed_blobs(objects, base_cone, find_commit_tree(base), resolve_cone(tip),
                                git::peel_to_tree(objects, tip));
   }
 
@@ -238,6 +265,7 @@ class FollowRound final : private git::ObjectSource {
   const uint64_t max_bytes_ =
       host_store_.get_directory().get_options().max_bytes / kStoreShareDivisor;
   const std::optional<git::ObjectId> head_ = repository_.read_head().commit;
+  const bool keeps_blobs_ = repository_.get_config().get_bool("weir.keepblobs").value_or(true);
   // Patterns that are not in cone form select the files of the root.
   const SparseState sparse_ =
       read_sparse_state(repository_)
@@ -246,6 +274,7 @@ class FollowRound final : private git::ObjectSource {
   mutable FollowThrottle throttle_;
   HistoryCache history_;
   mutable FollowedBlobs blobs_;
+  PieceCache pieces_;
   std::vector<git::ObjectId> tips_;
 };
 
@@ -253,10 +282,32 @@ Follower::Follower(LocalRepository& repository)
     : settings_(repository.get_config().list("")),
       bytes_per_second_(read_follow_rate(repository.get_config())),
       context_(create_background_context(repository, progress_)),
-      lister_(read_follow_patterns(repository.get_config())) {}
+      patterns_(read_follow_patterns(repository.get_config())),
+      lister_(patterns_) {}
+
+void Follower::watch_refs(std::function<void()> request_round) {
+  if (monitor_) {
+    return;
+  }
+  monitor_.emplace(context_.remote, patterns_,
+                   [this, request_round = std::move(request_round)](const std::string& ref_name) {
+                     if (const std::scoped_lock lock(schedule_mutex_);
+                         schedule_.is_due(ref_name, Clock::now())) {
+                       request_round();
+                     }
+                   });
+}
 
 bool Follower::has_settings_of(const LocalRepository& repository) const {
   return settings_ == repository.get_config().list("");
+}
+
+std::vector<wire::Ref> Follower::select_due_values(bool is_urgent) {
+  const std::scoped_lock lock(schedule_mutex_);
+  if (is_urgent) {
+    schedule_ = {};
+  }
+  return schedule_.select_values(listed_refs_, Clock::now());
 }
 
 void Follower::run_round(LocalRepository& repository, bool is_urgent) {
@@ -286,12 +337,14 @@ void Follower::run_round(LocalRepository& repository, bool is_urgent) {
     write_follow_state(directory, saved);
   };
   try {
-    context_.remote.discover_nodes();
-    const std::vector<wire::Ref> refs = lister_.list_refs(context_.remote);
-    if (is_urgent) {
-      schedule_ = {};
+    if (!monitor_ || monitor_->take_change(Clock::now()) || is_urgent ||
+        Clock::now() >= next_listing_time_) {
+      context_.remote.discover_nodes();
+      listed_refs_ = lister_.list_refs(context_.remote);
+      next_listing_time_ = get_deadline_after(kMaxListingAge);
     }
-    const std::vector<wire::Ref> due_refs = schedule_.select_values(refs, Clock::now());
+    const std::vector<wire::Ref>& refs = listed_refs_;
+    const std::vector<wire::Ref> due_refs = select_due_values(is_urgent);
     const uint64_t workspace_checksum = compute_workspace_checksum(repository);
     const uint64_t old_basis = compute_follow_basis(directory, workspace_checksum);
     state.set_pending_count(count_pending_refs(state, old_basis, refs));

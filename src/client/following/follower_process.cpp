@@ -2,6 +2,7 @@
 
 #include <malloc.h>
 #include <poll.h>
+#include <sys/eventfd.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -37,15 +38,23 @@ void lower_priority() {
   ::syscall(SYS_ioprio_set, kIoPriorityOfProcess, 0, kLowestIoPriority);
 }
 
-enum class WakeCause : uint8_t { timer, request, end_of_input };
+enum class WakeCause : uint8_t { timer, request, ref_change, end_of_input };
 
-WakeCause wait_for_round(Deadline deadline) {
+// `change_event` is an eventfd, or -1.
+WakeCause wait_for_round(Deadline deadline, int change_event) {
   const Milliseconds timeout = ceil<Milliseconds>(deadline - Clock::now());
-  pollfd input{.fd = STDIN_FILENO, .events = POLLIN};
-  std::array<char, PIPE_BUF> buffer{};
-  if (::poll(&input, 1, static_cast<int>(std::max<int64_t>(timeout.count(), 0))) <= 0) {
+  std::array<pollfd, 2> inputs = {
+      {{.fd = STDIN_FILENO, .events = POLLIN}, {.fd = change_event, .events = POLLIN}}};
+  if (::poll(inputs.data(), inputs.size(),
+             static_cast<int>(std::max<int64_t>(timeout.count(), 0))) <= 0) {
     return WakeCause::timer;
   }
+  if (inputs[0].revents == 0) {
+    eventfd_t count = 0;
+    ::eventfd_read(change_event, &count);
+    return WakeCause::ref_change;
+  }
+  std::array<char, PIPE_BUF> buffer{};
   return ::read(STDIN_FILENO, buffer.data(), buffer.size()) > 0 ? WakeCause::request
                                                                 : WakeCause::end_of_input;
 }
@@ -74,6 +83,7 @@ bool run_round(const Path& work_tree, std::optional<Follower>& follower, bool is
 void run_follower_process(Path work_tree, const std::string& workspace_id) {
   lower_priority();
   enable_credential_renewal();
+  const FileDescriptor change_event(::eventfd(0, EFD_CLOEXEC));
   std::optional<Follower> follower;
   WakeCause cause = WakeCause::timer;
   while (const std::optional<Path> location = search_for_workspace(workspace_id, work_tree)) {
@@ -85,7 +95,14 @@ void run_follower_process(Path work_tree, const std::string& workspace_id) {
       return;
     }
     ::malloc_trim(0);
-    cause = wait_for_round(start_time + choose_poll_delay());
+    cause = wait_for_round(Clock::now(), -1);
+    if (cause == WakeCause::timer) {
+      follower->watch_refs([&] { ::eventfd_write(change_event.get(), 1); });
+      cause = wait_for_round(start_time + kMinRoundInterval, -1);
+    }
+    if (cause == WakeCause::timer) {
+      cause = wait_for_round(start_time + choose_poll_delay(), change_event.get());
+    }
     if (cause == WakeCause::end_of_input) {
       return;
     }

@@ -1,4 +1,4 @@
-#include "client/commands/watch.h"
+#include "client/transport/watch.h"
 
 #include <nlohmann/json.hpp>
 

@@ -27,6 +27,15 @@ TEST(FollowScheduleTest, BusyRefIsDeferredAndDelaysNoOtherRef) {
   EXPECT_EQ(refs[1].id, make_id("3"));
 }
 
+TEST(FollowScheduleTest, AChangeStartsARoundOnlyIfItsRefIsDue) {
+  FollowSchedule schedule;
+  const Clock::time_point start_time = Clock::now();
+  schedule.select_values({{.name = "refs/heads/main"}}, start_time);
+  EXPECT_FALSE(schedule.is_due("refs/heads/main", start_time + kMinRefFetchInterval / 2));
+  EXPECT_TRUE(schedule.is_due("refs/heads/main", start_time + kMinRefFetchInterval));
+  EXPECT_TRUE(schedule.is_due("refs/heads/new", start_time));
+}
+
 TEST(FollowScheduleTest, QuietRefIsFetchedAtOnce) {
   FollowSchedule schedule;
   const Clock::time_point start = Clock::now();

@@ -1,4 +1,4 @@
-#include "client/commands/watch.h"
+#include "client/transport/watch.h"
 
 #include "git/ref_name.h"
 #include "util/schema.h"
