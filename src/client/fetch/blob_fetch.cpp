@@ -12,8 +12,7 @@ constexpr size_t kMaxNamedMissingObjects = 5;
 // Nearest first.
 std::vector<std::unique_ptr<BlobSource>> create_sources(const BlobTransfer& transfer) {
   std::vector<std::unique_ptr<BlobSource>> sources;
-  if (transfer.get_context().host_store && transfer.get_store() != nullptr &&
-      !transfer.is_staging()) {
+  if (transfer.get_context().host_store && transfer.get_store() != nullptr) {
     sources.push_back(create_host_store_source());
   }
   if (transfer.get_context().host_store && transfer.is_staging()) {

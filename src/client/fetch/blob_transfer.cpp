@@ -128,7 +128,7 @@ void BlobTransfer::resolve_chains() {
 
 void BlobTransfer::commit_blobs() {
   fetch_large_blobs();
-  if (packs_ && !is_staging_) {
+  if (packs_) {
     packs_->commit();
   }
 }
@@ -230,7 +230,7 @@ void BlobTransfer::deliver_chains(std::span<const size_t> indexes, size_t blobs_
 
 void BlobTransfer::reset_spool() {
   staged_chains_.assign(request_.blobs.size(), {});
-  spool_.emplace(request_.spool_directory, store_ != nullptr ? 0 : EntrySpool::kDefaultMemoryBytes);
+  spool_.emplace(request_.spool_directory);
 }
 
 void BlobTransfer::fetch_large_blob(const RequestedBlobs::LargeBlob& blob) {

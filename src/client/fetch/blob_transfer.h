@@ -63,11 +63,6 @@ class BlobTransfer {
   void unstage_blobs_without_base();
   // Delivers the staged blobs, and frees the spool. A blob that does not match its id is pending.
   void finish_staging();
-  void sync_spool() {
-    if (store_ != nullptr) {
-      spool_->sync_file();
-    }
-  }
 
  private:
   void fetch_large_blob(const RequestedBlobs::LargeBlob& blob);

@@ -92,7 +92,7 @@ void receive_inlined_piece(BlobTransfer& transfer, ByteView records,
 
 // A transfer that stages needs one copy anyway, and one with a store shares its packs.
 bool stores_pieces(const BlobTransfer& transfer) {
-  return (transfer.is_staging() && transfer.get_store() == nullptr) ||
+  return transfer.is_staging() ||
          (transfer.get_store() == nullptr && transfer.get_context().keeps_copies());
 }
 

@@ -56,11 +56,6 @@ class EntrySpool {
   void add_entry(const ReceivedEntry& entry, const std::shared_ptr<const MappedFile>& piece,
                  Batch& batch);
   void flush_batch(Batch& batch);
-  void sync_file() const {
-    if (file_) {
-      file_->get_file().sync();
-    }
-  }
 
   // Returns entries that build `id` from a whole entry, or from a base that `has_base` accepts. The
   // result is empty if there are none. `has_base` must not call this object.

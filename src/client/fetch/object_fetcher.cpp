@@ -210,12 +210,8 @@ BlobFetchResult ObjectFetcher::stream_objects(const BlobRequest& request, BlobCo
 
 std::unique_ptr<StagedFetch> ObjectFetcher::stage_blobs(BlobRequest request,
                                                         BlobConsumer& consumer) {
-  return std::make_unique<StagedFetch>(
-      get_context(),
-      repository_.get_config().get_bool("weir.keepblobs").value_or(true)
-          ? &repository_.get_objects()
-          : nullptr,
-      create_base_reader(repository_.get_objects()), std::move(request), consumer, progress_);
+  return std::make_unique<StagedFetch>(get_context(), create_base_reader(repository_.get_objects()),
+                                       std::move(request), consumer, progress_);
 }
 
 std::vector<git::ObjectId> ObjectFetcher::fetch_blob_versions(

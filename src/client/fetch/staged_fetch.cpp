@@ -13,12 +13,12 @@ void fetch_pending_by_id(BlobTransfer& transfer) {
 
 }  // namespace
 
-StagedFetch::StagedFetch(FetchContext context, const ObjectStore* store, BaseReader read_base,
-                         BlobRequest request, BlobConsumer& consumer, TransferProgress& progress)
+StagedFetch::StagedFetch(FetchContext context, BaseReader read_base, BlobRequest request,
+                         BlobConsumer& consumer, TransferProgress& progress)
     : context_(std::move(context)),
       read_base_(std::move(read_base)),
       request_(std::move(request)),
-      transfer_(std::make_unique<BlobTransfer>(context_, store, read_base_, request_, consumer,
+      transfer_(std::make_unique<BlobTransfer>(context_, nullptr, read_base_, request_, consumer,
                                                progress)) {
   transfer_->start_staging();
   fetch_from_sources(*transfer_);
@@ -36,7 +36,6 @@ void StagedFetch::check_bases() {
 }
 
 BlobFetchResult StagedFetch::deliver_blobs() {
-  transfer_->sync_spool();
   transfer_->finish_staging();
   fetch_pending_by_id(*transfer_);
   transfer_->commit_blobs();

@@ -12,8 +12,8 @@ class StagedFetch {
  public:
   // Runs the first step. Large blobs are streamed to `consumer` already. For the others it calls
   // only has_base() and expect_blob(). The references must outlive this object.
-  StagedFetch(FetchContext context, const ObjectStore* store, BaseReader read_base,
-              BlobRequest request, BlobConsumer& consumer, TransferProgress& progress);
+  StagedFetch(FetchContext context, BaseReader read_base, BlobRequest request,
+              BlobConsumer& consumer, TransferProgress& progress);
   StagedFetch(StagedFetch&&) = delete;
   ~StagedFetch();
 

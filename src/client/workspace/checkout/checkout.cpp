@@ -266,7 +266,7 @@ class Checkout {
       return BlobFlow::stored;
     }
     if (intent_.old_head.commit) {
-      return BlobFlow::staged;
+      return keeps_blobs_ ? BlobFlow::stored : BlobFlow::staged;
     }
     return keeps_blobs_ && plan_.changes.size() <= kMaxUnstreamedChangeCount ? BlobFlow::stored
                                                                              : BlobFlow::streamed;

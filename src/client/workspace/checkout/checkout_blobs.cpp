@@ -172,7 +172,6 @@ void CheckoutBlobs::stage_files(std::span<FileChange> changes) {
   const ObjectStore& objects = repository_.get_objects();
   BlobRequest request = create_request(objects, changes, absent);
   add_checkout(request);
-  request.bypasses_cache = true;
   retain_pieces();
   staging_ = std::make_unique<Staging>();
   staging_->changes = std::move(absent);
