@@ -14,6 +14,9 @@ namespace weir::net {
 namespace {
 
 constexpr size_t kMaxErrorBodyBytes = 64 * kKibibyte;
+// The wait for the header buffers this much of the body. The rest goes straight to the caller's
+// buffer, which is reused, and not through one that grows for each response.
+constexpr size_t kMaxEarlyBodyBytes = 64 * kKibibyte;
 constexpr int kProxyAuthenticationRequired = 407;
 
 std::string get_origin(std::string_view url) {
@@ -57,6 +60,7 @@ CurlTransfer::CurlTransfer(CurlSessionPool& pool, const HttpClientOptions& optio
 // libcurl answers a proxy's challenge by itself, so that status is final only at the end.
 void CurlTransfer::receive_header() {
   run_until([&] { return status_ != 0 && status_ != kProxyAuthenticationRequired; });
+  is_header_returned_ = true;
   if (status_ == 0) {
     fail("the connection closed before the end of the response header");
   }
@@ -138,7 +142,12 @@ size_t CurlTransfer::read_appending(Bytes& body) {
 
 void CurlTransfer::run_until(absl::FunctionRef<bool()> is_satisfied) {
   while (!result_ && !is_satisfied()) {
-    wait_for_progress();
+    if (!std::exchange(is_paused_, false)) {
+      wait_for_progress();
+    } else if (const CURLcode code = curl_easy_pause(session_.easy.get(), CURLPAUSE_CONT);
+               code != CURLE_OK) {
+      result_ = code;
+    }
   }
   if (upload_error_) {
     std::rethrow_exception(upload_error_);
@@ -287,6 +296,10 @@ size_t CurlTransfer::handle_body_data(char* data, size_t, size_t size, void* sel
   auto& transfer = *static_cast<CurlTransfer*>(self);
   if (transfer.status_ == kProxyAuthenticationRequired) {
     return size;
+  }
+  if (!transfer.is_header_returned_ && transfer.overflow_.size() + size > kMaxEarlyBodyBytes) {
+    transfer.is_paused_ = true;
+    return CURL_WRITEFUNC_PAUSE;
   }
   const ByteView bytes(data, size);
   const size_t copied_size = bytes.copy(transfer.destination_.data(), transfer.destination_.size());

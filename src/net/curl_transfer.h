@@ -80,6 +80,8 @@ class CurlTransfer final : public ResponseStream {
   MutableByteView destination_;
   Bytes overflow_;
   size_t overflow_offset_ = 0;
+  bool is_header_returned_ = false;  // Before that, a long body is paused.
+  bool is_paused_ = false;
 
   BorrowedSession session_;  // Last, since libcurl refers to the members above.
 };
