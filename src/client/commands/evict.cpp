@@ -2,7 +2,7 @@
 // local work needs it. The blobs that stay are durable in new packs before an old pack goes. A
 // command that has run meanwhile is seen under the locks of all worktrees, by the indexes, the
 // intent logs and the marks of `weir hydrate`. Stock Git takes no such lock, and is seen by its use
-// of the packs.
+// of the packs. Trees go only as unused_trees.h describes.
 
 #include "client/commands/evict.h"
 
@@ -11,6 +11,7 @@
 #include <ranges>
 
 #include "client/commands/fetch.h"
+#include "client/commands/unused_trees.h"
 #include "client/commands/workspace_lock.h"
 #include "client/host_store/host_store.h"
 #include "client/location/borrowers.h"
@@ -105,7 +106,7 @@ PackList list_rewritable_packs(const ObjectStore& objects) {
   return packs;
 }
 
-bool holds_blob(const Pack& pack, const git::ObjectId& id) {
+bool holds_object(const Pack& pack, const git::ObjectId& id) {
   return pack.get_index().find_position(id).has_value();
 }
 
@@ -195,7 +196,7 @@ class Eviction {
     std::optional<File> merge_lock = exclude_pack_merges(objects_);
     list_packs(pushed_tips);
     workspace_lock.reset();
-    choose_blobs();
+    choose_objects();
     if (options_.is_dry_run || evicted_.empty()) {
       return result_;
     }
@@ -208,7 +209,7 @@ class Eviction {
       workspace_lock = lock_workspace();
       worktree_locks = lock_other_worktrees();
       merge_lock = exclude_pack_merges(objects_);
-      keep_blobs_of_later_commands(index_times != read_index_times(repository_.get_directory()));
+      keep_objects_of_later_commands(index_times != read_index_times(repository_.get_directory()));
     }
     remove_packs();
     workspace_lock.reset();
@@ -276,7 +277,7 @@ class Eviction {
     return objects_.try_read_header(id).value_or(git::ObjectHeader()).size;
   }
 
-  void choose_blobs() {
+  void choose_objects() {
     std::erase_if(packs_,
                   [&](const OldPack& old) { return options_.is_automatic && is_hydrated(old); });
     if (packs_.empty()) {
@@ -285,6 +286,19 @@ class Eviction {
     PackList packs(packs_.size());
     std::ranges::transform(packs_, packs.begin(), &OldPack::pack);
     exclude_packs_in_use(objects_, packs, fetcher_.get_progress());
+    choose_blobs(packs);
+    if (options_.includes_trees) {
+      evicted_trees_ = find_unused_trees(repository_, packs);
+      evicted_.insert(evicted_trees_.begin(), evicted_trees_.end());
+    }
+    std::erase_if(packs_, [&](const OldPack& old) {
+      return std::ranges::find(packs, old.pack) == packs.end() ||
+             std::ranges::none_of(evicted_,
+                                  [&](const auto& id) { return holds_object(*old.pack, id); });
+    });
+  }
+
+  void choose_blobs(PackList& packs) {
     std::vector<git::ObjectId> candidates = list_packed_blobs(objects_, packs);
     IdSet kept = list_blobs_in_use(repository_, options_.includes_checked_out);
     std::erase_if(candidates, [&](const git::ObjectId& id) {
@@ -310,11 +324,6 @@ class Eviction {
     for (const git::ObjectId& id : evicted_) {
       result_.content_bytes += read_size(id);
     }
-    std::erase_if(packs_, [&](const OldPack& old) {
-      return std::ranges::find(packs, old.pack) == packs.end() ||
-             std::ranges::none_of(evicted_,
-                                  [&](const auto& id) { return holds_blob(*old.pack, id); });
-    });
   }
 
   // Removes from `packs` those with an object that stays, and from `evicted_` the blobs of no
@@ -339,7 +348,7 @@ class Eviction {
   }
 
   // It makes no request, since a command may wait for the lock.
-  void keep_blobs_of_later_commands(bool has_index_changed) {
+  void keep_objects_of_later_commands(bool has_index_changed) {
     objects_.refresh();
     IdSet needed;
     if (!has_index_changed) {
@@ -348,6 +357,11 @@ class Eviction {
       needed = list_blobs_in_use(repository_, options_.includes_checked_out);
       const std::vector<git::ObjectId> changed = find_local_work(repository_).changed_blobs;
       needed.insert(changed.begin(), changed.end());
+    }
+    if (!evicted_trees_.empty()) {
+      const IdSet unused_trees = find_unused_trees(repository_, objects_.get_packs());
+      std::ranges::copy_if(evicted_trees_, std::inserter(needed, needed.end()),
+                           [&](const git::ObjectId& id) { return !unused_trees.contains(id); });
     }
     absl::erase_if(needed, [&](const git::ObjectId& id) { return !evicted_.contains(id); });
     std::erase_if(packs_, [&](const OldPack& old) {
@@ -416,6 +430,7 @@ class Eviction {
   const ObjectStore& objects_ = repository_.get_objects();
   std::vector<OldPack> packs_;  // Each step drops those that stay.
   IdSet evicted_;
+  IdSet evicted_trees_;  // Part of `evicted_`.
   EvictResult result_;
 };
 

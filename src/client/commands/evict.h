@@ -17,6 +17,8 @@ struct EvictOptions {
   bool is_only_whole_packs = false;
   // Nobody has asked for it: hydrated blobs stay, and the host store keeps large blobs' chunks.
   bool is_automatic = false;
+  // Also evicts what find_unused_trees() returns. The result does not count those.
+  bool includes_trees = false;
   // If not, the WorkspaceLock is taken twice: to list the packs, and to remove them.
   bool holds_workspace_lock = true;
 };

@@ -8,6 +8,7 @@
 #include "client/auth/token_variable.h"
 #include "client/commands/commit_graph_maintenance.h"
 #include "client/commands/evict.h"
+#include "client/commands/unused_trees.h"
 #include "client/fetch/remote_nodes.h"
 #include "client/host_store/host_store.h"
 #include "client/promises/survey.h"
@@ -37,19 +38,20 @@ constexpr std::chrono::seconds kStartDelay{5};
 
 struct PackSizes {
   uint64_t history_bytes = 0;
-  uint64_t blob_bytes = 0;
+  uint64_t blob_bytes = 0;  // Includes the history where trees are evicted with the small blobs.
 
   bool operator==(const PackSizes&) const = default;
 };
 
 // A large blob has a pack to itself, and its own eviction.
-PackSizes measure_packs(const ObjectStore& objects) {
+PackSizes measure_packs(const ObjectStore& objects, bool evicts_trees) {
   PackSizes sizes;
   for (const PackPointer& pack : objects.get_packs()) {
     const PackKind kind = classify_pack(*pack);
     sizes.history_bytes += kind == PackKind::history ? pack->get_data().size() : 0;
     sizes.blob_bytes += kind == PackKind::small_blobs ? pack->get_data().size() : 0;
   }
+  sizes.blob_bytes += evicts_trees ? sizes.history_bytes : 0;
   return sizes;
 }
 
@@ -130,7 +132,7 @@ class Maintenance {
     if (repository_.get_config().get_bool("maintenance.auto") == false) {
       return tasks;
     }
-    sizes_ = measure_packs(repository_.get_objects());
+    sizes_ = measure_packs(repository_.get_objects(), evicts_trees_);
     const std::optional<PackSizes> old_state = read_state(directory_);
     state_ = old_state.value_or(sizes_);
     // Merges and evictions shrink the packs.
@@ -157,7 +159,7 @@ class Maintenance {
     }
     if (tasks.evicts_small_blobs) {
       run_task("evict replaced files", [&] { evict_small_blobs(options); });
-      state_.blob_bytes = measure_packs(repository_.get_objects()).blob_bytes;
+      state_.blob_bytes = measure_packs(repository_.get_objects(), evicts_trees_).blob_bytes;
       write_state(directory_, state_);
     }
     if (tasks.bounds_host_store) {
@@ -196,6 +198,7 @@ class Maintenance {
   }
 
   void evict_small_blobs(EvictOptions options) {
+    options.includes_trees = evicts_trees_;
     for (const LocalRef& branch : repository_.get_refs().list(kBranchPrefix)) {
       options.kept_commits.push_back(branch.id);
     }
@@ -205,7 +208,9 @@ class Maintenance {
   LocalRepository& repository_;
   ObjectFetcher& fetcher_;
   const GitDirectory& directory_ = repository_.get_directory();
-  const std::optional<uint64_t> size_limit_ = repository_.parse_filter().blob_size_limit;
+  const bool evicts_trees_ = can_evict_trees(repository_);
+  const std::optional<uint64_t> size_limit_ =
+      evicts_trees_ ? 0 : repository_.parse_filter().blob_size_limit;
   PackSizes sizes_;
   PackSizes state_;
 };
