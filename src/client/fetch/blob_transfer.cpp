@@ -13,6 +13,7 @@ constexpr size_t kMinThreadCount = 8;
 constexpr size_t kMaxThreadCount = 16;
 // A transfer that stages its blobs only copies bytes, so near nodes need few connections.
 constexpr size_t kMinStagingThreadCount = 4;
+constexpr size_t kMaxStagingThreadCount = 8;
 constexpr Milliseconds kMaxStagingRoundTripTime{5};
 // Consecutive blobs are mostly files of one directory.
 constexpr size_t kStagedBlobsPerTask = 64;
@@ -20,9 +21,6 @@ constexpr size_t kStagedBlobsPerTask = 64;
 constexpr size_t kMaxOpenBaseCount = 384;
 // A thread waits for the disk if the old files are not cached.
 constexpr size_t kDeliveryThreadsPerCore = 2;
-// A thread's buffers grow to four times its largest blob, so few threads deliver the long blobs.
-constexpr uint64_t kMinLongBlobBytes = 512 * kKibibyte;
-constexpr size_t kMaxLongBlobThreadCount = 6;
 
 }  // namespace
 
@@ -63,7 +61,8 @@ void BlobTransfer::run_downloads(const FetchContext& context, size_t count,
     // One thread receives at a time. More than one for each core would only add their buffers.
     thread_count = std::min(thread_count, large_blobs.size() + get_core_count());
   } else if (is_staging_ && context.remote.get_round_trip_time() <= kMaxStagingRoundTripTime) {
-    thread_count = std::min(thread_count, std::max(kMinStagingThreadCount, get_core_count()));
+    thread_count = std::min(
+        thread_count, std::clamp(get_core_count(), kMinStagingThreadCount, kMaxStagingThreadCount));
   }
   run_on_workers<Buffers>(large_blobs.size() + count, thread_count,
                           [&](size_t task, Buffers& buffers) {
@@ -189,13 +188,12 @@ void BlobTransfer::deliver_staged_blobs() {
   std::vector<size_t> short_indexes;
   for (size_t index = 0; index < staged_chains_.size(); ++index) {
     if (const EntrySpool::Chain& chain = staged_chains_[index]; !chain.empty()) {
-      const bool is_long =
-          std::max(chain.front()->content_size, chain.back()->base_size) >= kMinLongBlobBytes;
+      const bool is_long = std::max(chain.front()->content_size, chain.back()->base_size) >=
+                           LongBlobBuffers::kMinBlobBytes;
       (is_long ? long_indexes : short_indexes).push_back(index);
     }
   }
-  deliver_chains(long_indexes, /*blobs_per_task=*/1,
-                 std::min(kMaxLongBlobThreadCount, get_core_count()));
+  deliver_chains(long_indexes, /*blobs_per_task=*/1, LongBlobBuffers::get_capacity());
   const size_t thread_count = std::min(thread_count_, kDeliveryThreadsPerCore * get_core_count());
   deliver_chains(short_indexes,
                  std::clamp<size_t>(kMaxOpenBaseCount / thread_count, 1, kStagedBlobsPerTask),

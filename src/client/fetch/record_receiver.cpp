@@ -12,7 +12,6 @@ namespace {
 
 // Small enough that a run is still in the core's cache when it is written.
 constexpr size_t kRunTargetBytes = 256 * kKibibyte;
-constexpr size_t kReservedBufferBytes = 8 * kMebibyte;
 
 // Inflates the entry at the start of `data` into `buffer`, which only grows. Returns the inflated
 // bytes and the entry's length.
@@ -33,14 +32,16 @@ git::EntryHeader parse_header(const git::ObjectId& id, ByteView entry) {
   return parse_received([&] { return git::parse_entry_header(id.get_algorithm(), entry); });
 }
 
-// Returns the content or the delta, which may point into `buffer`.
-ByteView inflate_received(const ReceivedEntry& entry, Bytes& buffer) {
+// Returns the content or the delta, which may point into `buffers`. `loan` is for those.
+ByteView inflate_received(const ReceivedEntry& entry, BlobBuffers& buffers,
+                          LongBlobBuffers::Loan& loan) {
   if (entry.is_bare_delta) {
     return entry.bytes;
   }
   const git::EntryHeader header = parse_header(entry.id, entry.bytes);
+  loan.prepare_buffers(header.inflated_size);
   const auto [inflated, entry_size] =
-      parse_received([&] { return inflate_entry(entry.bytes, header, buffer); });
+      parse_received([&] { return inflate_entry(entry.bytes, header, buffers.inflated); });
   if (entry_size != entry.bytes.size()) {
     throw Error(ErrorCode::corruption, "received bytes after the end of object {}", entry.id);
   }
@@ -57,11 +58,8 @@ void append_compressed_blob(EntryRun& run, const git::ObjectId& id, ByteView con
 
 }  // namespace
 
-// Growing a buffer would fault in each page twice, and unused capacity costs only address space.
 RecordReceiver::Buffers::Buffers() {
-  for (Bytes* buffer : {&message, &inflated, &base, &result}) {
-    buffer->reserve(kReservedBufferBytes);
-  }
+  message.reserve(wire::kLargeBlobBytes);
   run.data.reserve(4 * kRunTargetBytes);
 }
 
@@ -155,15 +153,16 @@ void RecordReceiver::receive_record(const wire::Record& record, Buffers& buffers
 }
 
 void RecordReceiver::receive_entry(size_t index, const ReceivedEntry& entry, Buffers& buffers) {
-  const ByteView inflated = inflate_received(entry, buffers.inflated);
+  LongBlobBuffers::Loan loan(long_buffers_, buffers);
+  const ByteView inflated = inflate_received(entry, buffers, loan);
   if (entry.is_bare_delta) {
-    receive_delta(index, {*entry.base_id, inflated}, buffers);
+    receive_delta(index, {*entry.base_id, inflated}, buffers, loan);
     return;
   }
   const git::EntryHeader header = parse_header(entry.id, entry.bytes);
   if (header.is_delta()) {
     receive_delta(index, {header.base_id, inflated, entry.bytes.substr(header.encoded_size)},
-                  buffers);
+                  buffers, loan);
   } else {
     receive_whole(index, header.get_object_type(), inflated, entry.bytes, buffers.run);
   }
@@ -172,11 +171,12 @@ void RecordReceiver::receive_entry(size_t index, const ReceivedEntry& entry, Buf
 // The intermediate versions are neither built nor hashed, and a pack gets one delta.
 void RecordReceiver::receive_composed(size_t index, size_t entry_count, ChainReader read_entry,
                                       Buffers& buffers) {
-  Bytes delta(inflate_received(read_entry(0), buffers.inflated));
+  LongBlobBuffers::Loan loan(long_buffers_, buffers);
+  Bytes delta(inflate_received(read_entry(0), buffers, loan));
   ReceivedEntry entry;
   for (size_t depth = 1; depth < entry_count; ++depth) {
     entry = read_entry(depth);
-    const ByteView inflated = inflate_received(entry, buffers.inflated);
+    const ByteView inflated = inflate_received(entry, buffers, loan);
     if (!entry.base_id) {
       parse_received([&] { git::apply_delta(inflated, delta, buffers.result); });
       receive_whole(index, git::ObjectType::blob, buffers.result, {}, buffers.run);
@@ -184,7 +184,7 @@ void RecordReceiver::receive_composed(size_t index, size_t entry_count, ChainRea
     }
     delta = parse_received([&] { return git::compose_deltas(inflated, delta); });
   }
-  receive_delta(index, {entry.base_id.value(), delta}, buffers);
+  receive_delta(index, {entry.base_id.value(), delta}, buffers, loan);
 }
 
 void RecordReceiver::receive_whole(size_t index, git::ObjectType type, ByteView content,
@@ -208,13 +208,16 @@ void RecordReceiver::receive_whole(size_t index, git::ObjectType type, ByteView 
   deliver(index, content);
 }
 
-void RecordReceiver::receive_delta(size_t index, const Delta& delta, Buffers& buffers) {
+void RecordReceiver::receive_delta(size_t index, const Delta& delta, Buffers& buffers,
+                                   LongBlobBuffers::Loan& loan) {
   const git::ObjectId& id = requested_.get_blob(index).id;
   const git::ObjectId& base_id = delta.base_id;
   const absl::Cleanup release_base = [&] { consumer_.release_base(); };
   std::optional<Base> base;
   const auto try_apply = [&](absl::FunctionRef<std::optional<Base>()> read_base) {
     try {
+      const git::DeltaSizes sizes = git::parse_delta_sizes(delta.instructions);
+      loan.prepare_buffers(std::max(sizes.base_size, sizes.result_size));
       base = read_base();
       if (base) {
         git::apply_delta(base->content, delta.instructions, buffers.result);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/fetch/blob_buffers.h"
 #include "client/fetch/blob_packs.h"
 #include "client/fetch/received_entry.h"
 #include "client/fetch/requested_blobs.h"
@@ -10,14 +11,11 @@ namespace weir::client {
 // packs and to the consumer. Thread-safe, with one Buffers for each thread.
 class RecordReceiver {
  public:
-  struct Buffers {
+  struct Buffers : BlobBuffers {
     Buffers();
 
     Bytes message;
     Bytes group;
-    Bytes inflated;
-    Bytes base;
-    Bytes result;
     EntryRun run;
   };
 
@@ -71,7 +69,8 @@ class RecordReceiver {
   // `entry` is the pack entry of the object, or is empty for a blob.
   void receive_whole(size_t index, git::ObjectType type, ByteView content, ByteView entry,
                      EntryRun& run);
-  void receive_delta(size_t index, const Delta& delta, Buffers& buffers);
+  void receive_delta(size_t index, const Delta& delta, Buffers& buffers,
+                     LongBlobBuffers::Loan& loan);
   std::optional<Base> read_consumer_base(size_t index, const git::ObjectId& id,
                                          Bytes& buffer) const;
   std::optional<Base> read_stored_base(const git::ObjectId& id, Bytes& buffer) const;
@@ -84,6 +83,7 @@ class RecordReceiver {
   const BaseReader& read_base_;
   BlobConsumer& consumer_;
   TransferProgress& progress_;
+  LongBlobBuffers long_buffers_;
 
   std::atomic<uint64_t> blob_count_ = 0;
   std::atomic<uint64_t> delta_count_ = 0;

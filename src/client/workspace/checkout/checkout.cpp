@@ -379,14 +379,17 @@ class Checkout {
 
   void write_files(const CheckoutContext& context) {
     FileWriter writer(context, plan_, progress_, initial_dirty_bytes_, flush_mode_);
-    blobs_.write_staged_files(writer);
+    if (blob_flow_ == BlobFlow::staged) {
+      blobs_.release_pieces(old_index_);
+      blobs_.write_staged_files(writer);
+    }
     if (blob_flow_ == BlobFlow::streamed) {
       blobs_.stream_files(plan_.changes, writer, keeps_blobs_);
       progress_.finish_phase("blobs");
     }
     run_with_repair([&] { writer.finish(); });
-    flush_unproven_files();
     blobs_.release_pieces(plan_.index);
+    flush_unproven_files();
     for (const AttributeChange& change : attribute_changes_) {
       if (change.is_read_only &&
           !try_set_read_only(tree_.root, change.path, *change.is_read_only)) {

@@ -216,19 +216,19 @@ void CheckoutBlobs::retain_pieces() {
 }
 
 void CheckoutBlobs::release_pieces(const EncodedIndex& index) {
-  HostStore* host_store = std::exchange(piece_marker_, std::nullopt)
-                              ? fetcher_.get_context().host_store.get()
-                              : nullptr;
-  if (host_store == nullptr) {
+  if (!std::exchange(piece_marker_, std::nullopt)) {
     return;
   }
   uint64_t file_bytes = 0;
   for (const IndexRecord& record : index.records) {
     file_bytes += record.get_stat().size;
   }
-  StoredPieces(host_store->get_directory())
-      .remove_unused_pieces(get_unix_time() - kUnusedPieceLifetime.count(),
-                            std::max(kMinIdlePieceBytes, file_bytes / kIdlePieceDivisor));
+  piece_removal_ =
+      std::async(std::launch::async, [host_store = fetcher_.get_context().host_store, file_bytes] {
+        StoredPieces(host_store->get_directory())
+            .remove_unused_pieces(get_unix_time() - kUnusedPieceLifetime.count(),
+                                  std::max(kMinIdlePieceBytes, file_bytes / kIdlePieceDivisor));
+      });
 }
 
 bool CheckoutBlobs::fetch_old_blobs(std::span<const FileChange> changes) {

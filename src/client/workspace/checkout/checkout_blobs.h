@@ -1,5 +1,7 @@
 #pragma once
 
+#include <future>
+
 #include "client/fetch/object_fetcher.h"
 #include "client/fetch/staged_fetch.h"
 #include "client/workspace/checkout/blob_consumers.h"
@@ -35,7 +37,8 @@ class CheckoutBlobs {
   void write_staged_files(FileWriter& writer);
 
   // Ends the use of the pieces that the checkout has added to the host store, and bounds those
-  // that stay by the size of the files in `index`.
+  // that stay by the size of the files in `index`. The removals run until this object is destroyed.
+  // Staged blobs stay readable.
   void release_pieces(const EncodedIndex& index);
 
   // Stores the old blobs of the foreign changes, as far as the cluster has them. Returns whether it
@@ -69,6 +72,7 @@ class CheckoutBlobs {
   ContentArena arena_;
   std::unique_ptr<Staging> staging_;
   std::optional<File> piece_marker_;
+  std::future<void> piece_removal_;
   uint64_t fetched_count_ = 0;
 };
 
