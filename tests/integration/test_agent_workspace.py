@@ -111,3 +111,28 @@ def test_agent_can_mount_or_follow(origin, commits, daemon, tmp_path, option, ex
     agent.commit_files({"src/version": "1.0"})
     assert agent.get_output("show", "HEAD:src/file") == "2"
     assert agent.get_git_status() == []
+
+
+@pytest.mark.parametrize("has_local_commit", [False, True])
+def test_trees_and_blobs_of_earlier_jobs_are_evicted(origin, has_local_commit):
+    generator = random.Random(5)
+    files = {f"art/{index}": generator.randbytes(6 << 20) for index in range(3)}
+    first = origin.commit(files | {"src/deep/file": "0", "kept/file": "kept"})
+    agent = origin.clone("--agent", "--revision", first)
+    agent.run_weir("sync", "--force", first)
+    # The stored blobs make the eviction due.
+    for path in files:
+        agent.run("cat-file", "-s", f"HEAD:{path}")
+    if has_local_commit:
+        agent.run("commit", "-q", "--allow-empty", "-m", "A job's commit")
+    second = origin.commit(dict.fromkeys(files) | {"src/deep/file": "1"})
+    assert "cannot" not in agent.run_weir("sync", "--force", "--clean", second).stderr
+
+    objects = agent.list_objects()
+    assert (origin.source.resolve_revision(f"{first}:src/deep") in objects) == has_local_commit
+    assert origin.source.resolve_revision(f"{first}:kept") in objects
+    assert origin.source.resolve_revision(f"{first}:art/0") not in objects
+    agent.check_integrity()
+    agent.run("gc", "-q")
+    agent.run_weir("sync", "--force", first)
+    origin.check_workspace(agent, first)
