@@ -8,7 +8,11 @@ option(WEIR_STATIC_OPENSSL "Link OpenSSL statically into weir and git-remote-wei
 set(WEIR_SANITIZE "" CACHE STRING "Value for -fsanitize=, such as address,undefined or thread")
 
 include(cmake/compiler.cmake)
-include(cmake/dependencies.cmake)
+if(WIN32)
+  include(cmake/windows.cmake)
+else()
+  include(cmake/dependencies.cmake)
+endif()
 include(cmake/targets.cmake)
 
 weir_add_schemas()
@@ -21,6 +25,15 @@ weir_add_library(platform weir_util)
 weir_add_library(git weir_platform PkgConfig::libdeflate PkgConfig::libisal ZLIB::ZLIB)
 weir_add_library(net weir_platform Boost::headers OpenSSL::SSL PkgConfig::libcurl ZLIB::ZLIB)
 weir_add_library(wire weir_git PkgConfig::libzstd roaring)
+weir_add_library(client weir_wire weir_net PkgConfig::fuse3)
+weir_add_program(git-remote-weir src/cli/remote_helper weir_client)
+# weir uses the segment format to check backups. It loads none of weir_storage's shared libraries.
+weir_add_program(weir src/cli/weir weir_client weir_storage CLI11::CLI11)
+if(WIN32)
+  weir_add_windows_targets()
+  return()
+endif()
+
 weir_add_library(storage weir_git roaring PkgConfig::libgit2 PkgConfig::rocksdb)
 weir_add_library(graph weir_storage)
 weir_add_library(replication weir_git weir_net PkgConfig::rocksdb)
@@ -28,11 +41,7 @@ weir_add_library(server weir_graph weir_replication weir_wire prometheus-cpp::co
                  tomlplusplus::tomlplusplus PkgConfig::libutf8proc PkgConfig::cjose
                  PkgConfig::libarchive)
 include(cmake/web.cmake)
-weir_add_library(client weir_wire weir_net PkgConfig::fuse3)
 
-# weir uses the segment format to check backups. It loads none of weir_storage's shared libraries.
-weir_add_program(weir src/cli/weir weir_client weir_storage CLI11::CLI11)
-weir_add_program(git-remote-weir src/cli/remote_helper weir_client)
 weir_prefer_static_libraries(weir git-remote-weir)
 weir_add_program(weir-server src/cli/server weir_server CLI11::CLI11)
 weir_add_program(weir-bench bench/engine weir_client weir_replication weir_storage CLI11::CLI11)

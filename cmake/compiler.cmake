@@ -6,12 +6,15 @@ set(CMAKE_CXX_EXTENSIONS OFF)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 
-try_run(unwinding_exit_code is_unwinding_check_built
-        SOURCES ${CMAKE_CURRENT_LIST_DIR}/aggregate_unwinding.cpp)
-if(NOT is_unwinding_check_built OR NOT unwinding_exit_code EQUAL 0)
-  message(FATAL_ERROR "${CMAKE_CXX_COMPILER} (${CMAKE_CXX_COMPILER_ID} ${CMAKE_CXX_COMPILER_VERSION}) "
-                      "fails cmake/aggregate_unwinding.cpp, so error paths could free memory twice. "
-                      "Run scripts/build, which uses Clang 19.")
+if(NOT CMAKE_CROSSCOMPILING)
+  try_run(unwinding_exit_code is_unwinding_check_built
+          SOURCES ${CMAKE_CURRENT_LIST_DIR}/aggregate_unwinding.cpp)
+  if(NOT is_unwinding_check_built OR NOT unwinding_exit_code EQUAL 0)
+    message(FATAL_ERROR "${CMAKE_CXX_COMPILER} (${CMAKE_CXX_COMPILER_ID} ${CMAKE_CXX_COMPILER_VERSION}) "
+                        "fails cmake/aggregate_unwinding.cpp, so error paths could free memory twice. "
+                        "Run scripts/build, which uses Clang 19.")
+  endif()
+  add_link_options(-fuse-ld=mold LINKER:--as-needed)
 endif()
 
 if(NOT CMAKE_BUILD_TYPE)
@@ -28,7 +31,6 @@ if(CMAKE_CXX_COMPILER_ID STREQUAL "Clang")
   add_compile_options(-Wno-deprecated-declarations)
 endif()
 add_compile_definitions(WEIR_VERSION="${PROJECT_VERSION}")
-add_link_options(-fuse-ld=mold LINKER:--as-needed)
 
 if(WEIR_SANITIZE)
   add_compile_options(-O1 -fsanitize=${WEIR_SANITIZE} -fno-sanitize-recover=all)

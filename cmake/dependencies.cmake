@@ -1,5 +1,7 @@
 # Libraries from Debian 12. scripts/install-dependencies installs them.
 
+set(weir_excluded_sources "/windows/")
+
 find_package(absl REQUIRED)
 find_package(Boost 1.81 REQUIRED)
 find_package(CLI11 REQUIRED)

@@ -1,5 +1,12 @@
 # One target per directory. Every .cpp file below the directory belongs to the target. Those in a
-# directory named linux implement portable headers, and another system links its own instead.
+# directory named linux or windows implement portable headers for that system.
+
+# weir_list_sources(VARIABLE DIRECTORY) lists the sources below DIRECTORY that this system builds.
+function(weir_list_sources variable directory)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS RELATIVE ${PROJECT_SOURCE_DIR} ${directory}/*.cpp)
+  list(FILTER sources EXCLUDE REGEX "${weir_excluded_sources}")
+  set(${variable} ${sources} PARENT_SCOPE)
+endfunction()
 
 # weir_add_schemas() builds weir_schemas from every .proto file below src. src/a/b.proto gives the
 # header "a/b.pb.h".
@@ -23,7 +30,7 @@ endfunction()
 
 # weir_add_library(NAME DEPENDENCY...) builds src/NAME as weir_NAME.
 function(weir_add_library name)
-  file(GLOB_RECURSE sources CONFIGURE_DEPENDS src/${name}/*.cpp)
+  weir_list_sources(sources src/${name})
   add_library(weir_${name} STATIC ${sources})
   target_include_directories(weir_${name} PUBLIC src)
   target_link_libraries(weir_${name} PUBLIC ${ARGN})
@@ -31,7 +38,7 @@ endfunction()
 
 # weir_add_program(NAME DIRECTORY DEPENDENCY...) builds DIRECTORY as bin/NAME.
 function(weir_add_program name directory)
-  file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${directory}/*.cpp)
+  weir_list_sources(sources ${directory})
   add_executable(${name} ${sources})
   target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR})
   target_link_libraries(${name} PRIVATE ${ARGN})

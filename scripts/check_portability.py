@@ -1,8 +1,8 @@
 """Checks that the code which every system builds leaves the system's interfaces to src/platform.
 
 That code is the sources of the client's programs, and every header that they include. It excludes
-the directories named linux, which implement portable headers, and the features that only Linux
-has. Portable code reaches those features only through FEATURE_INTERFACES.
+the directories named linux and windows, which implement portable headers, and the features that
+only Linux has. Portable code reaches those features only through FEATURE_INTERFACES.
 """
 
 import re
@@ -29,6 +29,7 @@ LINUX_FEATURE_DIRECTORIES = (
 # refusing the feature by name.
 FEATURE_INTERFACES = {
     "client/daemon/daemon_client.h",
+    "client/daemon/workspace_registry.cpp",
     "client/daemon/workspace_registry.h",
     "client/following/follow_client.h",
     "client/swarm/settings.h",
@@ -65,8 +66,8 @@ def is_linux_only(name: str) -> bool:
 
 def find_violations(line: str) -> list[str]:
     if match := re.match(r'#include "(.+)"', line):
-        is_forbidden = is_linux_only(match[1]) and not match[1].endswith(".pb.h")
-        return ["a header of Linux-only code"] if is_forbidden else []
+        is_specific = is_linux_only(match[1]) or "/windows/" in match[1]
+        return ["a header of one system"] if is_specific and not match[1].endswith(".pb.h") else []
     if match := re.match(r"#include <(.+\.h|csignal)>", line):
         return [] if LIBRARY_HEADER.match(match[1]) else ["a system header"]
     code = re.sub(r"(^|\s)//.*", "", line)
@@ -83,7 +84,8 @@ def check_sources(source_directory: Path) -> list[str]:
     messages = []
     while pending:
         name = pending.pop()
-        if name in checked or is_linux_only(name) or not (source_directory / name).exists():
+        is_specific = is_linux_only(name) or "/windows/" in name
+        if name in checked or is_specific or not (source_directory / name).exists():
             continue
         checked.add(name)
         text = (source_directory / name).read_text()

@@ -18,7 +18,7 @@ constexpr size_t kMaxUncheckedGlobBytes = 4096;
 // Returns nullopt for an unknown class.
 std::optional<bool> is_in_class(std::string_view name, unsigned char character) {
   using Predicate = int (*)(int);
-  static constexpr std::array<std::pair<std::string_view, Predicate>, 12> kClasses = {{
+  static const std::array<std::pair<std::string_view, Predicate>, 12> kClasses = {{
       {"alnum", isalnum},
       {"alpha", isalpha},
       {"blank", isblank},

@@ -73,6 +73,8 @@ void configure_tls(CURL* easy, const TlsCredentials& credentials, ByteView serve
   }
   if (credentials.ca_file.empty()) {
     configure_system_authorities(easy, CURLOPT_CAINFO);
+    // The certificate store of Windows. libcurl 7.88 ignores the option on Linux.
+    curl_easy_setopt(easy, CURLOPT_SSL_OPTIONS, static_cast<long>(CURLSSLOPT_NATIVE_CA));
   } else {
     set_path_option(easy, CURLOPT_CAINFO, credentials.ca_file);
     set_path_option(easy, CURLOPT_CAPATH, {});

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "net/address.h"
+#include "net/curl_wait.h"
 #include "net/delayed_response.h"
 #include "net/server_timing.h"
 #include "util/blocking.h"
@@ -27,7 +28,7 @@ void wait_for_events(CURLM* multi, Deadline deadline) {
   const BlockingScope blocking;
   const auto timeout = std::clamp<Milliseconds>(
       std::chrono::ceil<Milliseconds>(deadline - Clock::now()), {}, std::chrono::hours(1));
-  curl_multi_poll(multi, nullptr, 0, static_cast<int>(timeout.count()), nullptr);
+  wait_for_transfers(multi, timeout);
 }
 
 }  // namespace

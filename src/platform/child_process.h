@@ -53,6 +53,7 @@ class ChildProcess {
   void reap(int wait_flags);
 
   ProcessId pid_ = -1;
+  FileDescriptor handle_;  // Windows only.
   std::optional<ProcessExit> exit_;
 };
 

@@ -18,8 +18,9 @@ class DirectWriter final : public Sink {
   void flush() override;
 
  private:
-  // Direct I/O needs multiples of the device's block size, in memory and in the file.
-  struct alignas(64 * kKibibyte) Buffer {
+  // Direct I/O needs multiples of the device's sector size, in memory and in the file. Windows
+  // allows no greater alignment.
+  struct alignas(8 * kKibibyte) Buffer {
     std::array<char, kMebibyte> bytes;
   };
 

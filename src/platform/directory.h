@@ -89,7 +89,7 @@ class Directory {
   void sync_below(std::span<const std::string_view> prefixes) const;
   // Makes the content of `name` durable. It does nothing for a link or an absent entry.
   void sync_file(const char* name) const;
-  // Makes everything on the directory's file system durable.
+  // Makes everything on the directory's file system durable, if `can_sync_file_system`.
   void sync_file_system() const;
   // As sync_file_system(), but it leaves any write error for that method to report.
   void write_back() const;
@@ -101,6 +101,8 @@ class Directory {
   Path get_short_path() const;
 
  private:
+  friend class WriteGuard;
+
   Directory(FileDescriptor descriptor, std::string prefix)
       : descriptor_(std::move(descriptor)), prefix_(std::move(prefix)) {}
 

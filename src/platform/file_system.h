@@ -17,8 +17,7 @@ void ensure_directory(const Path& path);
 
 // Removes a file or a link, even a read-only one. Does nothing if `path` is absent.
 void remove_file(const Path& path);
-// For a file that a later call may remove instead. Returns whether this call removed it. On Windows
-// it fails while any process has the file mapped.
+// For a file that a later call may remove instead. Returns whether this call removed it.
 bool try_remove_file(const Path& path);
 // Returns false unless `path` was an empty directory that could be removed.
 bool try_remove_empty_directory(const Path& path);

@@ -18,11 +18,12 @@ class ConnectingSocket {
 
   // Returns nullopt unless the socket is connected, and the system has measured the time.
   std::optional<Clock::duration> measure_round_trip_time() const;
-  // Makes the library's attempt fail.
+  // Makes the library's attempt fail. On Windows it does nothing.
   void abort_connection() const;
 
  private:
-  FileDescriptor duplicate_;
+  FileDescriptor duplicate_;               // On Linux.
+  [[maybe_unused]] uintptr_t socket_ = 0;  // On Windows.
 };
 
 }  // namespace weir

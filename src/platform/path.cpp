@@ -41,7 +41,12 @@ Path Path::lexically_relative(const Path& base) const {
 
 std::vector<Path> Path::list_names() const {
   const std::filesystem::path path = *this;
-  return {path.begin(), path.end()};
+  std::vector<Path> names(path.begin(), path.end());
+  if (path.has_root_name() && path.has_root_directory()) {
+    names.erase(names.begin());
+    names.front() = path.root_path();  // Such as "C:/".
+  }
+  return names;
 }
 
 Path Path::get_first_name() const {
@@ -96,28 +101,8 @@ std::ostream& operator<<(std::ostream& stream, const Path& path) {
   return stream << path.text_;
 }
 
-Path get_current_directory() {
-  return std::filesystem::current_path();
-}
-
 Path absolute(const Path& path) {
   return std::filesystem::absolute(path);
-}
-
-Path canonical(const Path& path) {
-  return std::filesystem::canonical(path);
-}
-
-Path canonical(const Path& path, std::error_code& error) {
-  return std::filesystem::canonical(path, error);
-}
-
-Path weakly_canonical(const Path& path) {
-  return std::filesystem::weakly_canonical(path);
-}
-
-Path weakly_canonical(const Path& path, std::error_code& error) {
-  return std::filesystem::weakly_canonical(path, error);
 }
 
 }  // namespace weir

@@ -10,6 +10,7 @@
 #include "client/location/mount_table.h"
 #include "client/location/virtual_workspace.h"
 #include "client/store/staged_file.h"
+#include "platform/capabilities.h"
 #include "platform/file_status.h"
 #include "platform/file_system.h"
 #include "util/text.h"
@@ -110,7 +111,9 @@ void clone_inside(CloneBuilder& builder, const Path& destination, Progress& prog
   // nothing is checked out.
   run_or_discard(destination, progress, build, [&] {
     try_remove_tree(staging);
-    if (list_directory(destination) == std::vector{destination / ".git"}) {
+    std::vector<Path> paths = list_directory(destination);
+    std::erase(paths, staging);  // On Windows it may keep its name until `lock` is closed.
+    if (paths == std::vector{destination / ".git"}) {
       try_remove_tree(destination / ".git");
     }
   });
@@ -145,7 +148,9 @@ CloneResult clone(const CloneOptions& options, Progress& progress) {
     builder.populate(destination, WorkTreeKind::destination);
   } else if (exists) {
     clone_inside(builder, destination, progress);
-  } else if (!user_config.list("includeif.gitdir").empty()) {
+  } else if (!user_config.list("includeif.gitdir").empty() ||
+             !get_system_capabilities().can_remove_open_files) {
+    // On Windows a program that opened any new file would prevent the rename of a whole clone.
     const absl::Cleanup remove_if_empty = [&] { try_remove_empty_directory(destination); };
     clone_inside(builder, destination, progress);
   } else {

@@ -17,6 +17,7 @@
 #include "client/virtual/state/layout.h"
 #include "client/workspace/history/tracking.h"
 #include "git/filter.h"
+#include "platform/capabilities.h"
 #include "platform/child_process.h"
 #include "platform/pinned_directory.h"
 #include "platform/process.h"
@@ -216,8 +217,9 @@ class Maintenance {
 };
 
 bool should_detach(const Config& config) {
-  return config.get_bool("maintenance.autoDetach")
-      .value_or(config.get_bool("gc.autoDetach").value_or(true));
+  return get_system_capabilities().has_background_processes &&
+         config.get_bool("maintenance.autoDetach")
+             .value_or(config.get_bool("gc.autoDetach").value_or(true));
 }
 
 // The process inherits the lock of `runs` as its standard input, and holds the Git directory as its

@@ -1,8 +1,5 @@
 #include "client/daemon/workspace_registry.h"
 
-#include <sys/stat.h>
-#include <unistd.h>
-
 #include <algorithm>
 #include <array>
 #include <map>
@@ -16,6 +13,7 @@
 #include "client/store/staged_file.h"
 #include "git/hasher.h"
 #include "platform/file_system.h"
+#include "platform/permissions.h"
 #include "util/schema.h"
 
 namespace weir::client {
@@ -83,9 +81,8 @@ bool write_record(const Path& path, const proto::WorkspaceRequest& record) {
 // Only a regular file of this user counts, since the search also enters other users' directories.
 std::optional<Bytes> read_registered_id(const Path& work_tree) {
   const Path path = work_tree / kRegisteredIdPath;
-  struct stat status{};
-  if (::lstat(path.c_str(), &status) != 0 || !S_ISREG(status.st_mode) ||
-      status.st_uid != ::geteuid()) {
+  const std::optional<FileStatus> status = try_get_entry_status(path);
+  if (!status || !status->is_regular_file() || !is_owned_by_user(*status)) {
     return std::nullopt;
   }
   try {
@@ -123,8 +120,9 @@ void write_registered_id(const Path& work_tree) {
       }
       write_file(path, id);
       // No repository is open to apply core.sharedRepository, which the directory's mode follows.
-      permissions(path, std::filesystem::status(path.parent_path()).permissions() &
-                            std::filesystem::perms{0666});
+      if (const std::optional<FileStatus> parent = try_get_file_status(path.parent_path())) {
+        set_permissions(path, parent->permissions & kDefaultPermissions);
+      }
     }
   } catch (const std::runtime_error&) {  // NOLINT(bugprone-empty-catch): it is only a search hint.
   }
@@ -190,9 +188,8 @@ void WorkspaceRegistry::add_relocated_workspaces() const {
 }
 
 void WorkspaceRegistry::remove_workspace(const Path& work_tree) const {
-  std::error_code absent;
-  std::filesystem::remove(get_record_path(read_workspace_id(work_tree)), absent);
-  std::filesystem::remove(get_record_path(work_tree.string()), absent);
+  try_remove_file(get_record_path(read_workspace_id(work_tree)));
+  try_remove_file(get_record_path(work_tree.string()));
 }
 
 std::vector<RegisteredWorkspace> WorkspaceRegistry::list_workspaces(

@@ -58,7 +58,7 @@ class FlushMarker {
   const Path weir_program_;
   FlushMode mode_ = FlushMode::wait;
   std::optional<File> marker_;  // The other members are valid only while this is set.
-  uint64_t marker_size_ = 0;
+  [[maybe_unused]] uint64_t marker_size_ = 0;
   std::optional<File> git_directory_;
   std::optional<File> work_tree_;
 };

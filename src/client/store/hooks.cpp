@@ -4,6 +4,7 @@
 
 #include "client/store/git_command.h"
 #include "platform/permissions.h"
+#include "platform/process.h"
 
 namespace weir::client {
 
@@ -26,15 +27,18 @@ bool Hooks::has_file(std::string_view name) const {
   return !hooks_directory_.empty() && is_runnable(hooks_directory_ / name);
 }
 
-std::vector<std::string> Hooks::make_git_arguments(
-    std::string_view name, const std::vector<std::string>& arguments) const {
+std::vector<std::string> Hooks::make_git_arguments(std::string_view name,
+                                                   const std::vector<std::string>& arguments,
+                                                   const Path& input_path) const {
   // `git hook run` passes input on only from 2.40. An alias for the hook's file runs it in Git's
   // environment on every version. A Git without `hook list` ignores configured hooks.
   std::vector<std::string> git_arguments;
   if (std::ranges::count(configured_events_, name) > 0 &&
       try_run_git(directory_, {{"hook", "list", std::string(name)}}).exit_code == 0) {
-    git_arguments = {"hook", "run", "--ignore-missing", "--to-stdin=/dev/stdin", std::string(name),
-                     "--"};
+    git_arguments = {"hook", "run", "--ignore-missing", std::string(name), "--"};
+    if (!input_path.empty()) {
+      git_arguments.insert(git_arguments.begin() + 2, "--to-stdin=" + input_path.string());
+    }
   } else if (has_file(name)) {
     git_arguments = {"-c", "alias.weir-hook=!exec >&2", "weir-hook", hooks_directory_ / name};
   } else {
@@ -46,8 +50,15 @@ std::vector<std::string> Hooks::make_git_arguments(
 
 int Hooks::run(std::string_view name, const std::vector<std::string>& arguments,
                ByteView input) const {
+  if (!contains(name)) {
+    return 0;
+  }
+  const File input_file = File::create_in_memory("the input of a hook");
+  input_file.write_at(0, input);
   GitCommand command{
-      .arguments = make_git_arguments(name, arguments), .input = input, .shows_errors = true};
+      .arguments = make_git_arguments(name, arguments, get_path_for_descendants(input_file)),
+      .input = input,
+      .shows_errors = true};
   if (command.arguments.empty()) {
     return 0;
   }

@@ -20,8 +20,10 @@ class Hooks {
           ByteView input = {}) const;
 
   // Returns the arguments of a Git command that runs the hook `name`, or none if there is no hook.
+  // A configured hook reads `input_path`, and any other inherits the input of the command.
   std::vector<std::string> make_git_arguments(std::string_view name,
-                                              const std::vector<std::string>& arguments) const;
+                                              const std::vector<std::string>& arguments,
+                                              const Path& input_path = {}) const;
 
  private:
   bool has_file(std::string_view name) const;

@@ -3,7 +3,7 @@
 // Git survives the removal of a pack by looking again and then fetching the object, except in two
 // cases. After a lazy fetch it looks only once: a lease covers that. And it does not write an
 // object that it has found in a pack, or runs with lazy fetches turned off: it then has the pack
-// mapped. A system that cannot inspect processes lets a lease expire by time.
+// mapped.
 
 #pragma once
 
@@ -28,6 +28,12 @@ class LeasedObjects {
   std::optional<File> lock_;
   std::vector<git::ObjectId> ids_;
 };
+
+// Each system implements the rest.
+
+// For the Git process that has started this lazy fetch, if there is one.
+std::optional<std::string> find_new_lease_name();
+bool is_lease_live(const Path& path);
 
 // Whether a Git process has the pack or its index mapped.
 bool is_pack_mapped_by_git(const Pack& pack);

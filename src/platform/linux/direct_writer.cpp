@@ -4,27 +4,6 @@
 
 namespace weir {
 
-DirectWriter::DirectWriter(File& file) : file_(file) {
-  set_direct(true);
-}
-
-void DirectWriter::write(ByteView data) {
-  auto& bytes = buffer_->bytes;
-  while (!data.empty()) {
-    const size_t size = data.copy(bytes.data() + buffered_size_, bytes.size() - buffered_size_);
-    data.remove_prefix(size);
-    buffered_size_ += size;
-    if (buffered_size_ == bytes.size()) {
-      file_.write({bytes.data(), std::exchange(buffered_size_, 0)});
-    }
-  }
-}
-
-void DirectWriter::flush() {
-  set_direct(false);
-  file_.write({buffer_->bytes.data(), std::exchange(buffered_size_, 0)});
-}
-
 // A file system without direct I/O refuses the flag, and the writes then use the page cache.
 void DirectWriter::set_direct(bool is_direct) const {
   const int flags = ::fcntl(file_.get_descriptor(), F_GETFL);

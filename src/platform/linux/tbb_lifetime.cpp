@@ -83,11 +83,6 @@ void start_whole_pool() {
 
 }  // namespace
 
-void keep_tbb_workers_until_exit() {
-  // The scheduler lives as long as a handle does. This one is never destroyed.
-  [[maybe_unused]] static const auto* const handle = new tbb::task_scheduler_handle(tbb::attach{});
-}
-
 void start_tbb_workers() {
   constexpr uint64_t kStackMemoryDivisor = 8;
   if (read_data_limit_bytes() != RLIM_INFINITY) {

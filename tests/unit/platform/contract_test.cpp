@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "platform/capabilities.h"
 #include "platform/directory.h"
 #include "platform/file_status.h"
 #include "platform/file_system.h"
@@ -35,6 +36,35 @@ TEST_F(PlatformTest, OpenModesCreateAppendAndOverwrite) {
   EXPECT_EQ(read_file(path_), "xbcd");
   File::open(path_, OpenMode::overwrite).write("y");
   EXPECT_EQ(read_file(path_), "y");
+}
+
+TEST_F(PlatformTest, TransferAtAnOffsetKeepsThePosition) {
+  File file = File::open(path_, OpenMode::read_write_or_create);
+  file.write("abc");
+  file.write_at(0, "x");
+  Bytes buffer(2, '\0');
+  file.read_at(0, buffer);
+  file.write("d");
+  EXPECT_EQ(read_file(path_), "xbcd");
+}
+
+TEST_F(PlatformTest, MappedFileCanBeRemoved) {
+  write_file(path_, "pack", kDefaultPermissions & ~kWritePermissions);
+  {
+    const MappedFile mapping(path_);
+    remove_file(path_);
+    EXPECT_EQ(get_entry_type(path_), FileType::absent);
+    EXPECT_EQ(mapping.get_data(), "pack");
+  }
+  EXPECT_THAT(list_directory(root_), testing::IsEmpty());
+}
+
+TEST_F(PlatformTest, ReadOnlyFileCanBeSyncedAndReplaced) {
+  write_file(path_, "old", kDefaultPermissions & ~kWritePermissions);
+  sync_file(path_);
+  EXPECT_TRUE(try_get_file_status(path_).value().is_read_only());
+  write_file_atomically(path_, "new");
+  EXPECT_EQ(read_file(path_), "new");
 }
 
 TEST_F(PlatformTest, DirectoryLocksExcludeEachOtherWithinOneProcess) {
@@ -104,7 +134,10 @@ TEST_F(PlatformTest, NoOperationOnATreeFollowsALink) {
   create_directories(root_ / "outside");
   create_directories(root_ / "tree");
   write_file(root_ / "outside/kept", "");
-  ASSERT_TRUE(try_create_symbolic_link(root_ / "outside", root_ / "tree/link"));
+  if (!try_create_symbolic_link(root_ / "outside", root_ / "tree/link")) {
+    ASSERT_FALSE(get_system_capabilities().accepts_all_names);
+    GTEST_SKIP() << "Windows needs a privilege for symbolic links, and Wine has none";
+  }
   EXPECT_EQ(get_entry_type(root_ / "tree/link"), FileType::link);
   EXPECT_FALSE(Directory::open_root(root_ / "tree").create_below("link/new/"));
   remove_tree(root_ / "tree");

@@ -247,7 +247,7 @@ std::vector<std::string> BackupDirectory::list_file_names() const {
   std::vector<std::string> names;
   for (const fs::directory_entry& file : fs::directory_iterator(files_directory_)) {
     if (file.path().filename() != kPartialFileName) {
-      names.push_back(file.path().filename());
+      names.push_back(file.path().filename().string());
     }
   }
   return names;
@@ -359,7 +359,7 @@ std::vector<uint64_t> BackupDirectory::prune_snapshots(size_t kept_count) const 
   }
   sync_directory(snapshots_directory_);
   for (const fs::directory_entry& file : fs::directory_iterator(files_directory_)) {
-    if (!needed_names.contains(file.path().filename())) {
+    if (!needed_names.contains(file.path().filename().string())) {
       remove_file(file.path());
     }
   }

@@ -8,6 +8,7 @@
 #include "client/store/paths.h"
 #include "client/workspace/history/revision.h"
 #include "client/workspace/sparse/profiles.h"
+#include "platform/file_names.h"
 #include "util/text.h"
 
 namespace weir::cli {
@@ -88,6 +89,7 @@ void change_profiles(Arguments& arguments, bool keeps_current, Console& console)
   client::ObjectFetcher fetcher(repository, console.get_progress());
   const client::WorkspaceLock lock(repository, fetcher);
   for (std::string& directory : arguments.directories) {
+    directory = normalize_separators(directory);
     if (client::is_from_current_directory(directory)) {
       directory = "./" + repository.get_relative_path(get_current_directory() / directory);
     }

@@ -1,5 +1,4 @@
-// A lease is the file info/weir-leases/NAMESPACE-PID-START_TIME of the objects directory. It holds
-// raw object ids, and means nothing after a reboot.
+// The name of a lease is NAMESPACE-PID-START_TIME. It means nothing after a reboot.
 
 #include "client/store/pack_users.h"
 
@@ -9,7 +8,6 @@
 #include <algorithm>
 
 #include "client/store/linux/git_workarounds.h"
-#include "client/store/staged_file.h"
 #include "platform/file_system.h"
 #include "platform/linux/process_info.h"
 #include "util/text.h"
@@ -32,8 +30,11 @@ std::string get_lease_name(std::string_view pid) {
                      read_process_status_field(pid, kStartTimeField));
 }
 
-Path get_lease_directory(const ObjectStore& store) {
-  return store.get_directory() / "info" / "weir-leases";
+}  // namespace
+
+std::optional<std::string> find_new_lease_name() {
+  const std::optional<pid_t> pid = find_lazy_fetch_requester();
+  return pid ? std::optional(get_lease_name(std::to_string(*pid))) : std::nullopt;
 }
 
 bool is_lease_live(const Path& path) {
@@ -44,53 +45,6 @@ bool is_lease_live(const Path& path) {
     return std::chrono::file_clock::now() - last_write_time(path, removed) < kForeignLeaseDuration;
   }
   return name == get_lease_name(name.substr(prefix.size(), name.rfind('-') - prefix.size()));
-}
-
-}  // namespace
-
-void lease_objects_for_git(const ObjectStore& store, std::span<const git::ObjectId> ids) {
-  const std::optional<pid_t> pid = find_lazy_fetch_requester();
-  if (!pid) {
-    return;
-  }
-  Bytes content;
-  for (const git::ObjectId& id : ids) {
-    content += id.get_bytes();
-  }
-  create_directories_durably(get_lease_directory(store));
-  {
-    const File lock = lock_directory(get_lease_directory(store), LockMode::shared);
-    write_file(get_lease_directory(store) / get_lease_name(std::to_string(*pid)), content);
-  }
-  store.refresh();
-}
-
-LeasedObjects::LeasedObjects(const ObjectStore& store) {
-  try {
-    create_directories_durably(get_lease_directory(store));
-  } catch (const Error&) {
-    if (!exists(get_lease_directory(store))) {
-      return;  // As on a full disk, where no lease can be granted either.
-    }
-  }
-  lock_ = lock_directory(get_lease_directory(store), LockMode::exclusive);
-  const size_t hash_size = git::get_hash_size(store.get_algorithm());
-  for (const Path& path : list_directory(get_lease_directory(store))) {
-    if (!is_lease_live(path)) {
-      remove_file(path);
-      continue;
-    }
-    const Bytes content = read_file(path);
-    for (size_t offset = 0; offset + hash_size <= content.size(); offset += hash_size) {
-      ids_.emplace_back(store.get_algorithm(), &content[offset]);
-    }
-  }
-}
-
-bool LeasedObjects::is_pack_leased(const Pack& pack) const {
-  return std::ranges::any_of(ids_, [&](const git::ObjectId& id) {
-    return pack.get_index().find_position(id).has_value();
-  });
 }
 
 bool is_pack_mapped_by_git(const Pack& pack) {

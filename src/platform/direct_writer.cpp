@@ -1,0 +1,26 @@
+#include "platform/direct_writer.h"
+
+namespace weir {
+
+DirectWriter::DirectWriter(File& file) : file_(file) {
+  set_direct(true);
+}
+
+void DirectWriter::write(ByteView data) {
+  auto& bytes = buffer_->bytes;
+  while (!data.empty()) {
+    const size_t size = data.copy(bytes.data() + buffered_size_, bytes.size() - buffered_size_);
+    data.remove_prefix(size);
+    buffered_size_ += size;
+    if (buffered_size_ == bytes.size()) {
+      file_.write({bytes.data(), std::exchange(buffered_size_, 0)});
+    }
+  }
+}
+
+void DirectWriter::flush() {
+  set_direct(false);
+  file_.write({buffer_->bytes.data(), std::exchange(buffered_size_, 0)});
+}
+
+}  // namespace weir
