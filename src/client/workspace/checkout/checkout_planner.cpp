@@ -1,5 +1,6 @@
 #include "client/workspace/checkout/checkout_planner.h"
 
+#include "client/workspace/checkout/name_conflicts.h"
 #include "client/workspace/checkout/preconditions.h"
 #include "client/workspace/history/revision.h"
 #include "client/workspace/sparse/resolution.h"
@@ -45,6 +46,7 @@ void CheckoutPlanner::create_plan() {
   if (std::exchange(has_uncompared_files_, false) && compare_files(/*resets_permissions=*/true)) {
     plan_with_all_trees();
   }
+  resolve_name_conflicts(plan_);
   fetcher_.get_progress().finish_phase("plan");
 }
 

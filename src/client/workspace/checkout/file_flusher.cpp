@@ -1,6 +1,7 @@
 #include "client/workspace/checkout/file_flusher.h"
 
 #include "client/workspace/files/batches.h"
+#include "platform/capabilities.h"
 
 namespace weir::client {
 namespace {
@@ -40,7 +41,8 @@ FileFlusher::FileFlusher(const Directory& root, std::span<const FileChange> chan
       is_deferred_(mode == FlushMode::defer),
       had_foreign_dirty_data_(initial_dirty_bytes > get_tolerated_bytes(changes.size())),
       syncs_separately_(!is_deferred_ && changes.size() <= kMaxSeparatelySyncedChanges) {
-  if (!is_deferred_ && !syncs_separately_ && !root.is_in_memory()) {
+  if (get_system_capabilities().can_sync_file_system && !is_deferred_ && !syncs_separately_ &&
+      !root.is_in_memory()) {
     writeback_.emplace("writeback", kWritebackInterval,
                        [this](const std::stop_token&) { write_back(); });
   }
@@ -48,7 +50,9 @@ FileFlusher::FileFlusher(const Directory& root, std::span<const FileChange> chan
 
 void FileFlusher::add_written_file(const File& file, uint64_t byte_count) {
   written_bytes_ += byte_count + kFileOverheadBytes;
-  if (syncs_separately_) {
+  if (!get_system_capabilities().can_sync_file_system) {
+    file.sync();  // Later it would have to be opened again, with the right to write.
+  } else if (syncs_separately_) {
     file.start_writeback();
   }
 }
@@ -58,7 +62,9 @@ void FileFlusher::flush() {
   writeback_.reset();
   if (is_deferred_) {
     root_.sync_below(list_ancestors(changes_, &FileChange::is_removal));
-  } else if (syncs_separately_ ||
+  } else if (!get_system_capabilities().can_sync_file_system && written_bytes_ != 0) {
+    root_.sync_below(list_ancestors(changes_, std::not_fn(&FileChange::is_rewritten)));
+  } else if (!get_system_capabilities().can_sync_file_system || syncs_separately_ ||
              (was_watching && had_foreign_dirty_data_ && has_foreign_dirty_data())) {
     sync_separately();
   } else {

@@ -2,10 +2,12 @@
 
 #include <tbb/concurrent_vector.h>
 
+#include "client/workspace/checkout/name_conflicts.h"
 #include "client/workspace/checkout/partial_write.h"
 #include "client/workspace/files/batches.h"
 #include "client/workspace/files/file_comparison.h"
 #include "client/workspace/files/lockable.h"
+#include "platform/capabilities.h"
 #include "platform/permissions.h"
 #include "platform/write_guard.h"
 
@@ -91,7 +93,7 @@ class Inspector {
  public:
   Inspector(const CheckoutContext& context, std::span<const FileChange> changes)
       : context_(context),
-        changes_(changes),
+        removed_paths_(changes),
         old_files_(context.tree, context.old_attributes),
         new_files_(context.tree, context.new_attributes),
         rewritable_device_(find_rewritable_device(context.tree)) {}
@@ -123,7 +125,8 @@ class Inspector {
   // A later write through an open descriptor would go to a file that has lost its name.
   DiskState inspect_file(FileChange& change, const DiskEntry& entry) {
     const DiskState state = inspect_content(change, entry);
-    if (!is_forced() && state != DiskState::foreign &&
+    if ((!is_forced() || !get_system_capabilities().can_remove_open_files) &&
+        state != DiskState::foreign &&
         WriteGuard(entry.directory, entry.name, entry.status, context_.tree.lease_support, writers_)
             .has_writer()) {
       conflicts_.push_back({std::string(entry.path), ConflictKind::open_for_writing});
@@ -154,6 +157,9 @@ class Inspector {
       }
     } else if (context_.follows_interruption() && is_interrupted_write(context_, change, entry)) {
       return DiskState::replaceable;
+    }
+    if (!old && removed_paths_.contains(entry.path)) {
+      return DiskState::absent;  // It is the file of a removal, whose path differs only in case.
     }
     conflicts_.push_back(
         {std::string(entry.path), old ? ConflictKind::modified : ConflictKind::untracked});
@@ -201,7 +207,7 @@ class Inspector {
         const std::optional<FileStatus> status = directory->get_status(name.c_str());
         if (status && status->is_directory() && name != ".git") {
           pending.push_back(prefix + name + '/');
-        } else if (status && !is_removed(prefix + name)) {
+        } else if (status && !removed_paths_.contains(prefix + name)) {
           conflicts_.push_back({prefix + name, ConflictKind::untracked});
           is_found = true;
         }
@@ -213,19 +219,13 @@ class Inspector {
   // Reports the file or link that has the name of a directory on the way to `prefix`, if it stays.
   void inspect_ancestors(std::string_view prefix) {
     const std::optional<std::string> path = context_.tree.root.find_non_directory(prefix);
-    if (path && !is_removed(*path)) {
+    if (path && !removed_paths_.contains(*path)) {
       conflicts_.push_back({*path, ConflictKind::untracked});
     }
   }
 
-  // If so, the change of `path` itself reports a local edit.
-  bool is_removed(std::string_view path) const {
-    const auto change = std::ranges::lower_bound(changes_, path, {}, &FileChange::get_path);
-    return change != changes_.end() && change->get_path() == path && change->is_removal();
-  }
-
   const CheckoutContext& context_;
-  const std::span<const FileChange> changes_;
+  const RemovedPaths removed_paths_;  // The change of such a path reports a local edit itself.
   const FileComparator old_files_;
   const FileComparator new_files_;
   const std::optional<uint64_t> rewritable_device_;

@@ -7,6 +7,7 @@
 #include "client/store/loose_refs.h"
 #include "client/store/paths.h"
 #include "client/store/staged_file.h"
+#include "platform/capabilities.h"
 #include "platform/file_system.h"
 #include "util/text.h"
 
@@ -118,7 +119,7 @@ void discard_operations_in_progress(const GitDirectory& directory) {
 }
 
 void check_case_not_ignored(const GitDirectory& directory, const Config& config) {
-  if (config.get_bool("core.ignoreCase") == true) {
+  if (get_system_capabilities().accepts_all_names && config.get_bool("core.ignoreCase") == true) {
     throw Error(ErrorCode::invalid_input,
                 "--clean does not support core.ignoreCase, under which Git overlooks untracked "
                 "files; run 'git config core.ignoreCase false' in {}",
