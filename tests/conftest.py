@@ -8,6 +8,8 @@ from runner.scheduler import LongestFirstScheduler
 
 # It leaves a third of three minutes for the start of the workers, and for slower runs.
 QUICK_SECONDS_PER_WORKER = 110
+# scripts/test-windows runs them.
+collect_ignore = ["windows"]
 
 
 class DurationRecorder:

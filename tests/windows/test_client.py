@@ -1,0 +1,164 @@
+"""The Windows client under Wine: its own suite, and what needs control of a cluster."""
+
+import hashlib
+import os
+import re
+import ssl
+import struct
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+from support.cluster import Cluster
+from support.git import Git
+from support.programs import PROJECT_ROOT, run_command
+from support.secure_cluster import SecureCluster
+from support.workspaces import Origin
+from windows.wine import Wine
+
+SHARD_COUNT = 6
+
+
+@pytest.fixture(scope="module")
+def wine(tmp_path_factory):
+    with Wine(tmp_path_factory.mktemp("wine")) as started:
+        yield started
+
+
+@pytest.fixture(scope="module")
+def secure(tmp_path_factory):
+    with Cluster(tmp_path_factory.mktemp("cluster"), has_authentication=True) as cluster:
+        yield SecureCluster(cluster)
+
+
+def read_files(root):
+    paths = (path for path in root.rglob("*") if path.is_file() and ".git" not in path.parts)
+    return {str(path.relative_to(root)): path.read_text() for path in paths}
+
+
+def test_suite_of_the_zip_file(wine, secure):
+    def run_shard(index):
+        environment = secure.make_environment(secure.admin_token) | {
+            "WEIR_URL": secure.cluster.nodes[0].url,
+            "GTEST_TOTAL_SHARDS": str(SHARD_COUNT),
+            "GTEST_SHARD_INDEX": str(index),
+        }
+        return wine.run("weir-windows-test", env=environment).stdout
+
+    with ThreadPoolExecutor(SHARD_COUNT) as pool:
+        output = "".join(pool.map(run_shard, range(SHARD_COUNT)))
+    # Wine has no links.
+    assert set(re.findall(r"SKIPPED \] (\w+\.\w+)", output)) == {
+        "PlatformTest.NoOperationOnATreeFollowsALink",
+        "WindowsPlatformTest.JunctionIsALink",
+    }
+
+
+def read_guide(page, *headings):
+    """Returns the shell blocks below each of `headings`, as one script."""
+    text = (PROJECT_ROOT / "docs/users" / page).read_text()
+    sections = [text.split(f"## {heading}\n")[1].split("\n## ")[0] for heading in headings]
+    return "".join(re.findall(r"^```sh\n(.*?)^```", "".join(sections), re.MULTILINE | re.DOTALL))
+
+
+def test_guides_of_a_new_hire_and_an_artist_in_a_mixed_team(wine, secure, tmp_path):
+    url = secure.cluster.get_url("game")
+    bob_environment = secure.make_environment(secure.create_token("--write", "game", identity="bob"))
+    bob = Git().init(tmp_path / "bob")
+    bob.commit_files(
+        {
+            ".gitattributes": "*.psd lockable\n",
+            ".weir/profiles/engine": "src/engine\n",
+            ".weir/profiles/art": "art\n",
+            "src/engine/shadows.cpp": "old\n",
+            "art/hero.psd": "old\n",
+            "art/villain.psd": "old\n",
+        }
+    )
+    bob.run("push", secure.get_url("game", secure.admin_token), "HEAD:main", env=bob_environment)
+    run_command(["weir", "clone", url, tmp_path / "linux"], env=bob_environment)
+    run_command(["weir", "lock", "art/villain.psd"], cwd=tmp_path / "linux", env=bob_environment)
+
+    # The shell of Linux stands in for Git Bash. Signing in needs a browser, so a token is stored.
+    (tmp_path / "weir-ca.pem").write_text(Path(secure.ca_file).read_text())
+    script = f"""
+        HOME={tmp_path} EDITOR=edit TOKEN={secure.create_token("--write", "game")}
+        git() {{ wine git "$@"; }}
+        weir() {{ [ "$1" = login ] || wine weir "$@"; }}
+        edit() {{ echo new >"$1"; }}
+    """
+    script += read_guide(
+        "first-day.md",
+        "1. Store your token",
+        "2. Clone your team's part",
+        "3. Work with Git",
+        "4. Keep up",
+    )
+    script += "mkdir ../artist && cd ../artist\n"
+    script += read_guide("artists.md", "Once", "Each piece of work")
+    script += "! weir lock art/villain.psd\n"
+    script = script.replace("# ...edit and save...", "edit art/hero.psd")
+    script = script.replace("https://weir.example.com:7443", secure.cluster.nodes[0].url)
+    environment = wine.make_user_environment(tmp_path)
+    result = wine.run_script(script, cwd=tmp_path, env=environment)
+
+    assert re.search("art/villain.psd.* locked by bob", result.stderr)
+    run_command(["weir", "sync"], cwd=tmp_path / "linux", env=bob_environment)
+    assert (tmp_path / "linux/art/hero.psd").read_text() == "new\n"
+    assert not (tmp_path / "artist/game/art/hero.psd").stat().st_mode & 0o200
+    command = ["weir", "cat", "fix-shadows:src/engine/shadows.cpp"]
+    assert run_command(command, cwd=tmp_path / "linux", env=bob_environment).stdout == "new\n"
+
+
+def test_trusts_only_the_certificate_store(wine, secure, tmp_path):
+    environment = wine.make_user_environment(tmp_path) | {"WEIR_TOKEN": secure.admin_token}
+    command = ["weir", "admin", "--url", secure.cluster.nodes[0].url, "repo", "list"]
+    assert "certificate" in wine.run(*command, env=environment, check=False).stderr
+
+    certificate = ssl.PEM_cert_to_DER_cert(Path(secure.ca_file).read_text())
+    digest = hashlib.sha1(certificate).hexdigest().upper()
+    key = rf"HKCU\Software\Microsoft\SystemCertificates\Root\Certificates\{digest}"
+    # A serialized property: its id, which is that of the certificate itself, and its length.
+    blob = struct.pack("<III", 32, 1, len(certificate)) + certificate
+    wine.run("reg", "add", key, "/v", "Blob", "/t", "REG_BINARY", "/d", blob.hex(), "/f")
+    assert "game" in wine.run(*command, env=environment).stdout
+    wine.run("reg", "delete", key, "/f")
+
+
+def test_sync_survives_the_death_of_the_voter_in_the_url(wine, tmp_path):
+    environment = wine.make_user_environment(tmp_path)
+    with Cluster(tmp_path / "cluster") as cluster:
+        name = cluster.create_repository()
+        origin = Origin(Git(), tmp_path, cluster.get_url(name, 1))
+        origin.commit({"file": "1"})
+        wine.run("weir", "clone", cluster.get_url(name), tmp_path / "work", env=environment)
+        origin.commit({"file": "2"})
+        cluster.nodes[0].kill()
+        wine.run("weir", "sync", cwd=tmp_path / "work", env=environment)
+    assert read_files(tmp_path / "work") == {"file": "2"}
+
+
+@pytest.mark.parametrize(
+    "clone_option, sync_option, max_open_count", [("--agent", "--force", 6), ("-q", "-q", 12)]
+)
+def test_sync_creates_each_file_once_and_starts_no_process_for_it(
+    wine, tmp_path, clone_option, sync_option, max_open_count
+):
+    file_count = int(os.environ.get("WEIR_COUNTED_FILES", 1000))
+    environment = wine.make_user_environment(tmp_path)
+    paths = [f"d{index // 50}/file-{index}" for index in range(file_count)]
+    with Cluster(tmp_path / "cluster", voters=1) as cluster:
+        origin = Origin(Git(), tmp_path, cluster.get_url(cluster.create_repository()))
+        origin.commit({path: f"{path} 1" for path in paths})
+        wine.run("weir", "clone", clone_option, origin.url, tmp_path / "work", env=environment)
+        origin.commit({path: f"{path} 2" for path in paths})
+        environment["WINEDEBUG"] = "-all,trace+file,trace+process"
+        trace = wine.run("weir", "sync", sync_option, cwd=tmp_path / "work", env=environment).stderr
+    assert read_files(tmp_path / "work") == {path: f"{path} 2" for path in paths}
+
+    opens = re.findall(r'NtCreateFile .* name=L"(?:file-\d+|\.weir-...-\w+)".* disp=(\d)', trace)
+    process_count = len(re.findall(r"CreateProcessInternalW app ", trace))
+    print(f"{len(opens)} handles, {opens.count('2')} creations, {process_count} processes")
+    assert opens.count("2") == file_count  # FILE_CREATE
+    assert len(opens) <= max_open_count * file_count
+    assert 0 < process_count < 20
