@@ -63,7 +63,8 @@ def read_guide(page, *headings):
 
 def test_guides_of_a_new_hire_and_an_artist_in_a_mixed_team(wine, secure, tmp_path):
     url = secure.cluster.get_url("game")
-    bob_environment = secure.make_environment(secure.create_token("--write", "game", identity="bob"))
+    bob_token = secure.create_token("--write", "game", identity="bob")
+    bob_environment = secure.make_environment(bob_token)
     bob = Git().init(tmp_path / "bob")
     bob.commit_files(
         {
@@ -106,7 +107,7 @@ def test_guides_of_a_new_hire_and_an_artist_in_a_mixed_team(wine, secure, tmp_pa
     run_command(["weir", "sync"], cwd=tmp_path / "linux", env=bob_environment)
     assert (tmp_path / "linux/art/hero.psd").read_text() == "new\n"
     assert not (tmp_path / "artist/game/art/hero.psd").stat().st_mode & 0o200
-    command = ["weir", "cat", "fix-shadows:src/engine/shadows.cpp"]
+    command = ["weir", "cat", "origin/fix-shadows:src/engine/shadows.cpp"]
     assert run_command(command, cwd=tmp_path / "linux", env=bob_environment).stdout == "new\n"
 
 

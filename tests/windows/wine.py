@@ -17,6 +17,7 @@ COMMAND_TIMEOUT_SECONDS = 900
 WITHOUT_RANDOM_ADDRESSES = ["setarch", "--addr-no-randomize"]
 # Otherwise root could write to a read-only file.
 WITHOUT_OVERRIDE = ["setpriv", "--bounding-set=-dac_override", "--inh-caps=-dac_override"]
+COMMAND_PREFIX = WITHOUT_RANDOM_ADDRESSES + (WITHOUT_OVERRIDE if os.geteuid() == 0 else [])
 
 
 def find_toolchain() -> Path:
@@ -38,7 +39,7 @@ class Wine:
         self._directory = directory
         (directory / "prefix/drive_c").mkdir(parents=True)
         (directory / "prefix/dosdevices").mkdir()
-        for drive, target in {"c:": "../drive_c", "t:": directory.parent, "z:": "/"}.items():
+        for drive, target in {"c:": "../drive_c", "t:": "../../..", "z:": "/"}.items():
             (directory / "prefix/dosdevices" / drive).symlink_to(target)
         search_path = [
             self.package_directory / "bin",
@@ -111,7 +112,7 @@ class Wine:
         # Wine's services would hold a pipe open.
         with tempfile.TemporaryFile() as output, tempfile.TemporaryFile() as errors:
             result = subprocess.run(
-                WITHOUT_RANDOM_ADDRESSES + (WITHOUT_OVERRIDE if os.geteuid() == 0 else []) + command,
+                COMMAND_PREFIX + command,
                 cwd=cwd,
                 env=self._environment | dict(env),
                 input=stdin,
