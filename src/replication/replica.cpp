@@ -17,7 +17,6 @@
 #include "replication/peer_endpoints.h"
 #include "replication/state/state_store.h"
 #include "util/text.h"
-#include "util/unix_time.h"
 
 namespace weir::replication {
 namespace {
@@ -65,16 +64,6 @@ State load_state(StateStore& store) {
   }
 }
 
-// A recovered voter is the only source of its state, which no other node has seen before this
-// start. So the change needs no log entry, and precedes every write that the voter acknowledges.
-State load_state_and_close_windows(StateStore& store) {
-  State state = load_state(store);
-  if (close_recovery_windows(state, get_unix_time_ms())) {
-    store.save(state);
-  }
-  return state;
-}
-
 // A log goes back only while its voters are down, and no segment is committed afterwards until a
 // majority has new incarnations.
 bool may_have_rolled_back(const State& applied, const State& snapshot) {
@@ -92,8 +81,7 @@ class Replica::Implementation {
   explicit Implementation(ReplicaOptions replica_options)
       : options(check_options(std::move(replica_options))),
         store(get_state_directory(options)),
-        applied_state(load_state_and_close_windows(store),
-                      is_voter() ? options.retained_entry_count : 0),
+        applied_state(load_state(store), is_voter() ? options.retained_entry_count : 0),
         peers(options, applied_state),
         clock(peers),
         etcd(is_voter() ? std::make_unique<EtcdClient>(options) : nullptr),
@@ -273,10 +261,6 @@ bool Replica::has_left_history() const {
 
 void Replica::inspect_foreign_membership(const Membership& membership, std::string_view source) {
   implementation_->supervisor->get_history_fence().inspect_membership(membership, source);
-}
-
-void Replica::update_suspension(const Membership& membership, std::string_view source) {
-  implementation_->supervisor->get_history_fence().update_suspension(membership, source);
 }
 
 void Replica::set_recovery_point(StatePtr state) {

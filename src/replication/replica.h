@@ -52,8 +52,6 @@ class Replica final : public ReplicatedLog {
   // On a voter: stops it if `membership`, which `source` has shown, is that of a recovery of this
   // cluster (voter/history_fence.h).
   void inspect_foreign_membership(const Membership& membership, std::string_view source);
-  // On a voter: HistoryFence::update_suspension().
-  void update_suspension(const Membership& membership, std::string_view source);
 
   // Keeps the state on the disk from passing `state`, unless the log is far ahead of it. A recovery
   // can then go back to catalogs whose segments this voter has (voter/absent_segments.h).

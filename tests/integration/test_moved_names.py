@@ -132,7 +132,7 @@ def test_a_workspace_follows_the_recovery_of_a_remembered_node(
     survivor.wait_for_replication()
     for node in (entry, third, survivor):
         node.kill()
-    arguments = ["recover", "--config", survivor.config, "--accept-data-loss"]
+    arguments = ["recover", "--config", survivor.config, "--accept-data-loss", "--replace"]
     run_command([find_program("weir-server"), *arguments])
     survivor.start()
     if is_entry_node_up:

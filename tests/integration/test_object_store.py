@@ -261,7 +261,7 @@ def start_clone(project, start_project, is_declared):
     wait_for_writer_token(project)
     if is_declared:
         command = [find_program("weir-server"), "recover", "--config", node.config]
-        run_command([*command, "--accept-data-loss"])
+        run_command([*command, "--accept-data-loss", "--clone"])
     node.start()
     return clone
 
@@ -343,7 +343,7 @@ def test_objects_of_lost_log_entries_are_kept_and_repair_uses_them(start_project
     max(node.list_segment_files(), key=lambda path: path.stat().st_size).unlink()
     if cause == "recovery":
         command = [find_program("weir-server"), "recover", "--config", node.config]
-        run_command([*command, "--accept-data-loss"])
+        run_command([*command, "--accept-data-loss", "--replace"])
     node.start()
 
     def has_listed():

@@ -71,12 +71,13 @@ def test_an_absent_segment_costs_only_the_last_changes_of_its_repository(
     assert "--drop-absent-segments rolls it back" in run_recover(survivor).stdout
     later_refs = {}
     if is_second_recovery:
-        assert run_recover(survivor, "--accept-data-loss").returncode == 0
+        assert run_recover(survivor, "--accept-data-loss", "--replace").returncode == 0
         survivor.start()
         later_refs[MAIN] = push_change(cluster.get_url("later"), MAIN, b"later")[0].id
         survivor.stop()
 
-    assert run_recover(survivor, "--accept-data-loss", "--drop-absent-segments").returncode == 0
+    options = ["--accept-data-loss", "--replace", "--drop-absent-segments"]
+    assert run_recover(survivor, *options).returncode == 0
     survivor.start()
 
     assert read_ref(survivor, name, MAIN) == first
@@ -90,7 +91,7 @@ def test_a_former_voter_supplies_an_absent_segment(start_cluster, git, tmp_path)
     survivor, name = cluster.voters[0], cluster.create_repository()
     _, second = lose_quorum_before_a_segment_arrives(cluster, name)
 
-    assert run_recover(survivor, "--accept-data-loss").returncode == 0
+    assert run_recover(survivor, "--accept-data-loss", "--replace").returncode == 0
     survivor.start()
     assert add_former_voter(survivor, cluster.voters[1]).returncode == 0
 
@@ -129,7 +130,7 @@ def test_the_output_of_an_abandoned_merge_replaces_a_lost_segment(
     push_until_merged(ahead, name, {segment_name})
     ahead.kill()
     lost.kill()
-    assert run_recover(survivor, "--accept-data-loss").returncode == 0
+    assert run_recover(survivor, "--accept-data-loss", "--replace").returncode == 0
     survivor.start()
 
     add_former_voter(survivor, ahead)
@@ -157,7 +158,7 @@ def test_files_outside_the_catalog_replace_the_lost_segments_of_a_chunked_blob(
         shutil.copy(path, directory)
     for path in lost_segments:
         path.unlink()
-    assert run_recover(voter, "--accept-data-loss").returncode == 0
+    assert run_recover(voter, "--accept-data-loss", "--replace").returncode == 0
 
     voter.start(wait=False)
     wait_for_import(voter)
@@ -180,7 +181,7 @@ def test_a_voter_that_was_ahead_keeps_its_files_while_a_segment_is_lost(start_cl
     copies = [path for path in ahead.list_segment_files() if content[:64] in path.read_bytes()]
     for path in copies:
         path.write_bytes(path.read_bytes().replace(content[:64], bytes(64)))
-    assert run_recover(survivor, "--accept-data-loss").returncode == 0
+    assert run_recover(survivor, "--accept-data-loss", "--replace").returncode == 0
     survivor.start()
     assert segment.stem in add_former_voter(survivor, ahead).stderr
     wait_for_log_line(ahead, "replace no lost segment")
@@ -226,7 +227,7 @@ def test_an_edge_serves_new_objects_after_an_undeclared_rollback(start_cluster, 
 def recover_first_voter(cluster):
     for node in cluster.voters:
         node.stop()
-    assert run_recover(cluster.voters[0], "--accept-data-loss").returncode == 0
+    assert run_recover(cluster.voters[0], "--accept-data-loss", "--replace").returncode == 0
 
 
 def start_old_voters(voters):
@@ -306,9 +307,8 @@ def test_old_voters_that_reach_only_the_bucket_stop_for_a_replacement(start_proj
         for node in project.cluster.voters:
             new_url = node.url.replace("127.0.0.1", "127.0.0.2")
             survivor.config.write_text(survivor.config.read_text().replace(node.url, new_url))
-        assert "The result is a clone" in run_recover(survivor).stdout
-    options = {"declared clone": ["--clone"], "only new URLs": ["--replace"]}.get(recovery, [])
-    result = run_recover(survivor, "--accept-data-loss", *options)
+    option = "--clone" if recovery == "declared clone" else "--replace"
+    result = run_recover(survivor, "--accept-data-loss", option)
     assert result.returncode == 0
     assert all((node.url in result.stdout) == (recovery != "declared clone") for node in others)
     store_writer_token(project, survivor, prefix)
@@ -356,132 +356,34 @@ def test_a_replacement_announces_itself_to_a_voter_that_its_image_lacks(
         push_change(successor.get_repository_url(name), MAIN, b"later")
 
 
-def recover_with_only_new_urls(project):
-    """Stops the voters, and recovers the first with no option. Returns the token prefix."""
-    survivor = project.cluster.voters[0]
-    project.offload_file()
-    prefix = "writers%2F" + project.get_status()["object_store"]["cluster_id"]
-    for node in project.cluster.voters:
-        node.stop()
-    text = survivor.config.read_text()
-    for node in project.cluster.voters:
-        text = text.replace(node.url, node.url.replace("127.0.0.1", "127.0.0.2"))
-    survivor.config.write_text(text)
-    result = run_recover(survivor, "--accept-data-loss")
-    assert result.returncode == 0 and "Without --clone" in result.stdout
-    return prefix
-
-
 def store_writer_token(project, voter, prefix):
     old_keys = set(project.proxy.store.list_keys(prefix))
     voter.start(wait=False)
     wait_until(lambda: set(project.proxy.store.list_keys(prefix)) - old_keys, "a writer token")
 
 
-def test_an_undeclared_recovery_suspends_stopped_voters_until_it_is_declared_a_clone(start_project):
-    project = start_project(retention="4s")
-    survivor, *others = project.cluster.voters
-    prefix = recover_with_only_new_urls(project)
-    store_writer_token(project, survivor, prefix)
-    survivor.stop()
+def test_a_recovery_requires_its_kind(start_cluster):
+    cluster = start_cluster(voters=1)
+    [voter] = cluster.voters
+    voter.stop()
 
-    start_old_voters(others)
-    for node in others:
-        check_push_is_refused(node, project.name)
-    assert run_recover(survivor, "--accept-data-loss", "--clone").returncode == 0
-    survivor.start(wait=False)
+    result = run_recover(voter, "--accept-data-loss")
 
-    for node in others:
-        node.wait_until_ready()
-    push_change(others[0].get_repository_url(project.name), "refs/heads/later", b"later")
+    assert result.returncode == 2 and "add --replace" in result.stderr
+    assert "With --replace" in result.stdout and "With --clone" in result.stdout
+    assert not (voter.data_dir / "etcd.before-recovery").exists()
 
 
-def test_an_undeclared_recovery_is_a_clone_if_the_original_is_serving(start_project):
-    project = start_project(retention="4s")
-    survivor, *others = project.cluster.voters
-    prefix = recover_with_only_new_urls(project)
-    start_old_voters(others)
-    for node in others:
-        node.wait_until_ready()
+def test_a_voter_that_an_earlier_release_has_suspended_stays_stopped(start_cluster):
+    cluster = start_cluster(voters=1)
+    [voter], name = cluster.voters, cluster.create_repository()
+    voter.stop()
+    (voter.data_dir / "etcd/suspended").write_text("object writers/1 of the object store")
 
-    store_writer_token(project, survivor, prefix)
-    record_prefix = prefix.replace("writers", "clones")
-    wait_until(lambda: project.proxy.store.list_keys(record_prefix), "a clone record")
-    for node in others:
-        node.stop()
-    start_old_voters(others)
+    start_old_voters([voter])
 
-    for node in others:
-        node.wait_until_ready()
-    push_change(others[0].get_repository_url(project.name), "refs/heads/later", b"later")
-
-
-def test_old_voters_that_return_before_a_late_token_are_suspended(start_project):
-    """The recovered voter restarts before its first token, which must not extend the window."""
-    project = start_project(retention="4s")
-    (survivor, *others), proxy = project.cluster.voters, project.proxy
-    prefix = recover_with_only_new_urls(project)
-    proxy.is_down = True
-    survivor.start(wait=False)
-    wait_for_quorum_time([survivor], 0)
-    survivor.stop()
-    start_old_voters(others)
-    wait_for_quorum_time(others, time.time())
-    proxy.is_down = False
-
-    store_writer_token(project, survivor, prefix)
-
-    for node in others:
-        wait_for_log_line(node, "has replaced the cluster")
-        check_push_is_refused(node, project.name)
-    assert not proxy.store.list_keys(prefix.replace("writers", "clones"))
-
-
-def wait_for_quorum_time(voters, unix_time):
-    def has_later_time(node):
-        path = node.data_dir / "etcd/quorum-intervals"  # Written only after a new sample.
-        return path.exists() and path.stat().st_mtime > unix_time
-
-    wait_until(lambda: all(map(has_later_time, voters)), "the voters store a later quorum time")
-
-
-def test_an_original_that_is_restarting_when_its_clone_first_starts_goes_on(start_project):
-    project = start_project(retention="4s")
-    survivor, *others = project.cluster.voters
-    prefix = recover_with_only_new_urls(project)
-    start_old_voters(others)
-    wait_for_quorum_time(others, time.time())
-    for node in others:
-        node.stop()
-
-    store_writer_token(project, survivor, prefix)
-    start_old_voters(others)
-
-    for node in others:
-        node.wait_until_ready()
-        push_change(node.get_repository_url(project.name), f"refs/heads/{node.name}", b"later")
-
-
-def test_an_original_with_a_store_outage_when_its_clone_first_starts_goes_on(start_project):
-    project = start_project(retention="4s")
-    (survivor, *others), proxy = project.cluster.voters, project.proxy
-    prefix = recover_with_only_new_urls(project)
-    survivor.config.write_text(survivor.config.read_text().replace(proxy.url, proxy.store.url))
-    start_old_voters(others)
-    wait_for_quorum_time(others, time.time())
-    proxy.is_down = True
-    wait_for_quorum_time(others, time.time() + 16)  # Above the longest tolerated interruption.
-
-    store_writer_token(project, survivor, prefix)
-    push_change(others[0].get_repository_url(project.name), "refs/heads/outage", b"outage")
-    proxy.is_down = False
-
-    record_prefix = prefix.replace("writers", "clones")
-    wait_until(lambda: proxy.store.list_keys(record_prefix), "a clone record")
-    for node in others:
-        push_change(node.get_repository_url(project.name), f"refs/heads/{node.name}", b"later")
-    survivor.stop()
-    push_change(others[0].get_repository_url(project.name), "refs/heads/last", b"last")
+    wait_for_log_line(voter, "as object writers/1 of the object store shows")
+    check_push_is_refused(voter, name)
 
 
 @pytest.mark.skipif(is_sanitized(), reason="libfaketime hangs inside a sanitizer's runtime")
@@ -492,13 +394,13 @@ def test_a_recovery_with_a_slow_clock_supersedes_those_in_the_bucket(start_proje
     prefix = "writers%2F" + project.get_status()["object_store"]["cluster_id"]
     voter.stop()
     image = shutil.copytree(voter.data_dir, tmp_path / "image")
-    assert run_recover(voter, "--accept-data-loss").returncode == 0
+    assert run_recover(voter, "--accept-data-loss", "--replace").returncode == 0
     store_writer_token(project, voter, prefix)
     voter.stop()
     replace_data_directory(voter, image)
     get_membership_file(voter).unlink()
     (tmp_path / "offset").write_text("-2d")
-    command = [find_program("weir-server"), "recover", "--config", voter.config]
+    command = [find_program("weir-server"), "recover", "--config", voter.config, "--replace"]
     run_command([*command, "--accept-data-loss"], env=make_clock_environment(tmp_path / "offset"))
 
     voter.start()
@@ -508,7 +410,7 @@ def test_a_recovery_with_a_slow_clock_supersedes_those_in_the_bucket(start_proje
 
 def test_a_clone_cannot_be_declared_the_replacement_of_its_original(start_cluster):
     cluster = start_cluster()
-    survivor, *others = cluster.voters
+    survivor = cluster.voters[0]
     cluster.create_repository()
     for node in cluster.voters:
         node.stop()
@@ -518,10 +420,7 @@ def test_a_clone_cannot_be_declared_the_replacement_of_its_original(start_cluste
 
     assert result.returncode != 0
     assert "cannot stop the original's voters" in result.stderr
-    result = run_recover(survivor, "--accept-data-loss")
-    assert result.returncode == 0
-    assert survivor.url in result.stdout
-    assert not any(node.url in result.stdout for node in others)
+    assert run_recover(survivor, "--accept-data-loss", "--clone").returncode == 0
 
 
 def test_old_voters_whose_names_are_in_use_again_accept_no_push(start_cluster):
@@ -605,7 +504,7 @@ def test_an_image_of_an_abandoned_later_recovery_stops_no_other_voter(start_clus
     for node in cluster.voters:
         node.stop()
     original = shutil.copytree(survivor.data_dir, tmp_path / "original")
-    assert run_recover(survivor, "--accept-data-loss").returncode == 0
+    assert run_recover(survivor, "--accept-data-loss", "--replace").returncode == 0
     abandoned = shutil.copytree(survivor.data_dir, tmp_path / "abandoned")
     replace_data_directory(survivor, original)
     for node in cluster.voters:
@@ -643,7 +542,7 @@ def test_the_recovery_of_an_image_stops_the_voters_of_later_histories(
     replace_data_directory(survivor, image)
     if is_other_machine:
         get_membership_file(survivor).unlink()
-    assert run_recover(survivor, "--accept-data-loss").returncode == 0
+    assert run_recover(survivor, "--accept-data-loss", "--replace").returncode == 0
     survivor.start()
     tip = push_change(cluster.get_url(name), MAIN, b"first")[0].id
 
@@ -669,7 +568,7 @@ def test_voters_of_an_earlier_recovery_from_the_same_image_accept_no_push(start_
     for node in cluster.voters:
         node.stop()
     replace_data_directory(survivor, image)
-    assert run_recover(survivor, "--accept-data-loss").returncode == 0
+    assert run_recover(survivor, "--accept-data-loss", "--replace").returncode == 0
     survivor.start()
 
     start_old_voters(others)
@@ -821,7 +720,7 @@ def test_a_workspace_takes_no_refs_from_a_declared_clone(git, start_cluster, tmp
     clone.stop()
     replace_data_directory(clone, copy_data_directory(original, tmp_path / "image"))
     original.stop()
-    assert run_recover(clone, "--accept-data-loss").returncode == 0
+    assert run_recover(clone, "--accept-data-loss", "--clone").returncode == 0
     original.start()
     clone.start()
     push_change(url, MAIN, b"second", tip)

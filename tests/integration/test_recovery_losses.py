@@ -14,7 +14,7 @@ DAY_MS = 24 * 3600 * 1000
 
 def run_recover(node, *arguments):
     command = [find_program("weir-server"), "recover", "--config", node.config]
-    return run_command([*command, "--accept-data-loss", *arguments], check=False)
+    return run_command([*command, "--accept-data-loss", "--replace", *arguments], check=False)
 
 
 def get_retention_ms(node):

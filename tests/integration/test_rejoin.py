@@ -170,7 +170,7 @@ def test_recover_keeps_the_last_push_and_lets_the_other_nodes_return(start_clust
     preview = run_recover(a)
     assert preview.returncode != 0
     assert REF in preview.stdout and "What may be lost" in preview.stdout
-    assert run_recover(a, "--accept-data-loss").returncode == 0
+    assert run_recover(a, "--accept-data-loss", "--replace").returncode == 0
     a.start()
     topic.check_on([a])
     topic.advance(a)

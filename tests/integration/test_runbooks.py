@@ -78,7 +78,8 @@ def recover_voter(deployment, voter, *options):
     """Steps 2 and 3 of "A lost quorum"."""
     preview = deployment.run_server("recover", voter)
     assert "What may be lost" in preview.stdout and "nothing was changed" in preview.stderr
-    assert deployment.run_server("recover", voter, "--accept-data-loss", *options).returncode == 0
+    result = deployment.run_server("recover", voter, "--accept-data-loss", "--replace", *options)
+    assert result.returncode == 0
     voter.start()
 
 

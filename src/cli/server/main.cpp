@@ -150,9 +150,9 @@ void add_recover_command(CLI::App& app) {
                     "Roll a repository back to before the first segment that this voter lacks");
   command
       ->add_flag("--clone", options->is_declared_clone,
-                 "Let the old cluster go on [default for a node that was no member]")
+                 "Make a copy, and let the old cluster go on")
       ->excludes(command->add_flag("--replace", options->is_declared_replacement,
-                                   "Stop the old cluster's voters [default for a member]"));
+                                   "Take the place of the old cluster, and stop its voters"));
   command->add_flag("--drop-entries-after-gap", options->may_drop_entries_after_gap,
                     "Recover even if damage has cut the stored state off from later log entries");
   command->add_flag("--shorten-retention", options->may_shorten_retention,

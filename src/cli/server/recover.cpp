@@ -18,19 +18,15 @@ namespace weir::cli {
 namespace {
 
 constexpr std::string_view kCloneNotice = R"(
-The result is a clone: the old cluster may go on. To take its place, add --replace to the
-first run with --accept-data-loss. A clone cannot replace its original afterwards.
-)";
-
-constexpr std::string_view kUndeclaredNotice =
-    R"(Without --clone, an old cluster that does not serve between now and this node's first start
-is taken to be replaced, and stops when it reads the object store.
+With --clone, the result is a cluster of its own, and the old one may go on. A clone cannot replace
+its original afterwards.
 )";
 
 constexpr std::string_view kReplacementNotice = R"(
-The result replaces the cluster with a voter at one of these URLs, which stops when it learns of it:
+With --replace, the result takes the place of the cluster with a voter at one of these URLs, which
+stops when it learns of it:
   {}
-{}. For a copy, add --clone.
+{}.
 )";
 
 constexpr std::string_view kRisks = R"(
@@ -136,7 +132,7 @@ void check_replacement_is_possible(const replication::State& state,
       voters.size() == 1 && voters.front().url == self.url) {
     throw Error(ErrorCode::invalid_input,
                 "nothing was changed; an earlier recovery made voter {} a clone, so --replace "
-                "cannot stop the original's voters. Stop them yourself and omit --replace, or "
+                "cannot stop the original's voters. Stop them yourself and give --clone, or "
                 "recover a disk of the original with --replace",
                 self.name);
   }
@@ -151,8 +147,7 @@ void supersede_stored_recoveries(replication::ClusterRecovery& recovery,
   try {
     server::Metrics metrics;
     server::S3Bucket bucket(options, metrics);
-    for (const server::ForeignToken& token :
-         read_foreign_tokens(bucket, recovery.get_state()).tokens) {
+    for (const server::ForeignToken& token : read_foreign_tokens(bucket, recovery.get_state())) {
       recovery.supersede_membership(token.membership);
     }
   } catch (const Error& error) {
@@ -162,29 +157,9 @@ void supersede_stored_recoveries(replication::ClusterRecovery& recovery,
   }
 }
 
-replication::RecoveryKind choose_recovery_kind(const replication::ClusterRecovery& recovery,
-                                               const RecoverOptions& options) {
-  using enum replication::RecoveryKind;
-  if (options.is_declared_clone) {
-    return clone;
-  }
-  if (options.is_declared_replacement || recovery.is_configured_as_old_member()) {
-    return replacement;
-  }
-  // Voters of an earlier release record no clone, and would be suspended after their upgrade.
-  return get_format_level(recovery.get_state()) < replication::kCloneRecordFormatLevel ? clone
-                                                                                       : undeclared;
-}
-
-std::string describe_recovery(const replication::ClusterRecovery& recovery,
-                              replication::RecoveryKind kind) {
+std::string describe_replacement(const replication::ClusterRecovery& recovery) {
   replication::State state = recovery.get_state();
   const bool has_object_store = get_tier(state).round() != 0;
-  if (kind != replication::RecoveryKind::replacement) {
-    const bool may_stop_original =
-        kind == replication::RecoveryKind::undeclared && has_object_store;
-    return fmt::format("{}{}", kCloneNotice, may_stop_original ? kUndeclaredNotice : "");
-  }
   declare_replacement(state, recovery.get_replaced_membership());
   return fmt::format(kReplacementNotice, fmt::join(list_replaced_voter_urls(state), "\n  "),
                      has_object_store
@@ -212,20 +187,28 @@ void recover_cluster(const RecoverOptions& options) {
   std::ranges::for_each(recovery.get_incomplete_repositories(), print_absent_segments);
   const auto missing_option = report_avoidable_losses(recovery, config.replica, options);
   supersede_stored_recoveries(recovery, config.object_store);
-  const replication::RecoveryKind kind = choose_recovery_kind(recovery, options);
-  fmt::print("{}{}", describe_recovery(recovery, kind), kRisks);
+  fmt::print("{}{}{}", options.is_declared_clone ? "" : describe_replacement(recovery),
+             options.is_declared_replacement ? "" : kCloneNotice, kRisks);
   std::fflush(stdout);
+  const bool has_kind = options.is_declared_clone || options.is_declared_replacement;
   if (!options.is_confirmed) {
     throw Error(ErrorCode::invalid_input,
-                "nothing was changed; add --accept-data-loss to make {} the only voter",
-                config.replica.self.name);
+                "nothing was changed; add --accept-data-loss{} to make {} the only voter",
+                has_kind ? "" : ", and --replace or --clone,", config.replica.self.name);
+  }
+  if (!has_kind) {
+    throw Error(ErrorCode::invalid_input,
+                "nothing was changed; add --replace if the result takes the place of the old "
+                "cluster, or --clone if it is a copy beside that");
   }
   if (missing_option) {
     throw Error(ErrorCode::invalid_input,
                 "nothing was changed; avoid the loss as described above, or accept it with {}",
                 *missing_option);
   }
-  recovery.execute(options.drops_absent_segments, kind);
+  recovery.execute(options.drops_absent_segments, options.is_declared_clone
+                                                      ? replication::RecoveryKind::clone
+                                                      : replication::RecoveryKind::replacement);
   fmt::print("{}", kNextSteps);
 }
 

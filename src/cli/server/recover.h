@@ -10,7 +10,7 @@ struct RecoverOptions {
   bool drops_absent_segments = false;
   bool may_shorten_retention = false;
   bool may_drop_entries_after_gap = false;
-  // With neither, the configuration decides.
+  // `is_confirmed` requires one of these.
   bool is_declared_clone = false;
   bool is_declared_replacement = false;
 };

@@ -15,8 +15,6 @@ constexpr Table<std::vector<std::string>> kReplacedVoterUrls{TableId::replaced_v
 constexpr Table<std::vector<ReplacedHistory>> kReplacedHistories{TableId::replaced_histories};
 constexpr Table<HistoryId> kOriginalClusters{TableId::original_clusters};
 constexpr Table<uint64_t> kCloneRound{TableId::clone_round};
-// Keyed by ReplacedHistory::presumed_version, whereas the list has the empty key.
-constexpr Table<RecoveryWindow> kRecoveryWindows{TableId::replaced_histories};
 
 // More than the abandoned history can have added to any counter.
 constexpr uint64_t kCounterGap = uint64_t{1} << 32;
@@ -25,17 +23,6 @@ constexpr uint64_t kCounterGap = uint64_t{1} << 32;
 constexpr uint64_t kIdOffsetLimit = uint64_t{1} << 44;
 // Above any count of recoveries, and below the number that any correct clock gives.
 constexpr uint64_t kMinRecoveryNumberFromClock = uint64_t{1} << 20;
-
-void add_previous_history(State& state, std::optional<uint64_t> presumed_version) {
-  const proto::Tier tier = get_tier(state);
-  if (tier.earlier_cluster_ids().empty()) {
-    return;
-  }
-  std::vector<ReplacedHistory> histories = list_replaced_histories(state);
-  histories.push_back(
-      {tier.earlier_cluster_ids().rbegin()->cluster_id(), presumed_version, !presumed_version});
-  state.put(kReplacedHistories.make_key(), histories);
-}
 
 }  // namespace
 
@@ -81,7 +68,12 @@ void declare_replacement(State& state, const Membership& old_membership) {
   }
   sort_and_deduplicate(urls);
   state.put(kReplacedVoterUrls.make_key(), urls);
-  add_previous_history(state, std::nullopt);
+  if (const proto::Tier tier = get_tier(state); !tier.earlier_cluster_ids().empty()) {
+    std::vector<ReplacedHistory> histories = list_replaced_histories(state);
+    histories.push_back(
+        {.cluster_id = tier.earlier_cluster_ids().rbegin()->cluster_id(), .is_declared = true});
+    state.put(kReplacedHistories.make_key(), histories);
+  }
 }
 
 void declare_clone(State& state) {
@@ -91,36 +83,6 @@ void declare_clone(State& state) {
   state.put(kReplacedVoterUrls.make_key(), std::vector<std::string>());
   state.erase(kReplacedHistories.make_key());
   state.put(kCloneRound.make_key(), get_tier(state).round());
-}
-
-void presume_replacement(State& state, const Membership& old_membership, uint64_t unix_time_ms) {
-  std::vector<ReplacedHistory> histories = list_replaced_histories(state);
-  for (ReplacedHistory& history : histories) {
-    // The original reads these tokens too, and a version above its own would stop it.
-    history.presumed_version = history.presumed_version.value_or(old_membership.version);
-  }
-  declare_clone(state);
-  state.put(kReplacedHistories.make_key(), histories);
-  add_previous_history(state, get_membership(state).version);
-  if (!get_tier(state).earlier_cluster_ids().empty()) {
-    state.put(kRecoveryWindows.make_key(get_membership(state).version), {unix_time_ms});
-  }
-}
-
-bool close_recovery_windows(State& state, uint64_t unix_time_ms) {
-  bool has_open_window = false;
-  for (const ReplacedHistory& history : list_replaced_histories(state)) {
-    const auto key = kRecoveryWindows.make_key(history.presumed_version.value_or(0));
-    if (const auto window = state.find(key); window && window->end_unix_time_ms == 0) {
-      state.put(key, {window->start_unix_time_ms, unix_time_ms});
-      has_open_window = true;
-    }
-  }
-  return has_open_window;
-}
-
-std::optional<RecoveryWindow> find_recovery_window(const State& state, uint64_t presumed_version) {
-  return state.find(kRecoveryWindows.make_key(presumed_version));
 }
 
 std::vector<ReplacedHistory> list_replaced_histories(const State& state) {

@@ -21,8 +21,6 @@
 namespace weir::replication {
 
 inline constexpr FormatLevel kHistoryFormatLevel = 3;
-// From this level on, every voter can record that a recovery is a clone.
-inline constexpr FormatLevel kCloneRecordFormatLevel = 4;
 inline constexpr std::chrono::sys_days kRecoveryNumberEpoch = std::chrono::year{2020} / 1 / 1;
 
 // Random, so it has no order. It is zero below kHistoryFormatLevel.
@@ -54,32 +52,13 @@ void declare_replacement(State& state, const Membership& old_membership);
 // that no client of the original follows it.
 void declare_clone(State& state);
 
-// After begin_history(), if the operator has declared neither: a clone, whose original is to stop
-// unless it has served in the RecoveryWindow (server/tier/recovery_monitor.h). It keeps the
-// original's claims on earlier clusters, since the new history deletes the original's tokens.
-void presume_replacement(State& state, const Membership& old_membership, uint64_t unix_time_ms);
-
-// The time from presume_replacement() to the recovered voter's first start, by that voter's clock.
-struct RecoveryWindow {
-  uint64_t start_unix_time_ms = 0;
-  uint64_t end_unix_time_ms = 0;  // Zero until close_recovery_windows().
-
-  static auto get_fields(auto& self) {
-    return std::tie(self.start_unix_time_ms, self.end_unix_time_ms);
-  }
-};
-
-// Ends each open window at `unix_time_ms`. Returns whether there was one.
-bool close_recovery_windows(State& state, uint64_t unix_time_ms);
-// By ReplacedHistory::presumed_version. A recovery by release 0.4.0 has none.
-std::optional<RecoveryWindow> find_recovery_window(const State& state, uint64_t presumed_version);
-
 // An earlier history that used the object store, and that this one has replaced, directly or not.
 struct ReplacedHistory {
   Bytes cluster_id;  // Of the object store.
-  // Set by presume_replacement(), to the version of the membership then.
+  // Releases 0.4.0 and 0.5.0 set it for a recovery with neither --clone nor --replace, to the
+  // version of the membership then. A later version would stop the original of that clone.
   std::optional<uint64_t> presumed_version;
-  // Set by declare_replacement(). Its voters stop even if they have served since.
+  // Set by declare_replacement(). Otherwise only voters of those releases act on the claim.
   bool is_declared = false;
 
   static auto get_fields(auto& self) {

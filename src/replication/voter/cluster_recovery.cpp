@@ -14,7 +14,6 @@
 #include "replication/rejoin/position_file.h"
 #include "replication/state/snapshot.h"
 #include "replication/voter/start_checks.h"
-#include "util/unix_time.h"
 
 namespace weir::replication {
 namespace {
@@ -112,17 +111,6 @@ Membership ClusterRecovery::get_replaced_membership() const {
   return membership;
 }
 
-// `init` lists the existing voters in the configuration of every new node, a clone's too, so their
-// URLs count only together with an old name.
-bool ClusterRecovery::is_configured_as_old_member() const {
-  const Membership membership = get_membership(state_);
-  const auto has_old_url = [&](const Member& node) {
-    return std::ranges::count(membership.members, node.url, &Member::url) > 0;
-  };
-  return has_old_url(options_.self) || (membership.find_member(options_.self.name) != nullptr &&
-                                        std::ranges::any_of(options_.initial_voters, has_old_url));
-}
-
 void ClusterRecovery::execute(bool drops_absent_segments, RecoveryKind kind) {
   State fallback = state_;
   for (const IncompleteRepository& repository : incomplete_repositories_) {
@@ -145,8 +133,6 @@ void ClusterRecovery::execute(bool drops_absent_segments, RecoveryKind kind) {
   begin_history(state_, std::max(last_recovery_number_ + 1, get_recovery_number_from_clock()));
   if (kind == RecoveryKind::replacement) {
     declare_replacement(state_, old_membership);
-  } else if (kind == RecoveryKind::undeclared) {
-    presume_replacement(state_, old_membership, get_unix_time_ms());
   } else {
     declare_clone(state_);
   }

@@ -16,7 +16,6 @@ namespace weir::replication {
 enum class RecoveryKind : uint8_t {
   replacement,  // The old cluster's voters stop when they learn of the new history.
   clone,        // They go on.
-  undeclared,   // A clone, with presume_replacement().
 };
 
 class ClusterRecovery {
@@ -29,9 +28,6 @@ class ClusterRecovery {
   // What the new cluster starts with.
   const State& get_state() const { return state_; }
   const ReplayResult& get_replay_result() const { return replay_result_; }
-  // Whether this voter has the URL of a member of the old cluster, or has the name of one and lists
-  // the URL of another.
-  bool is_configured_as_old_member() const;
   // The old cluster's members, with those that the membership file has added since the disk's time.
   Membership get_replaced_membership() const;
   const std::vector<IncompleteRepository>& get_incomplete_repositories() const {

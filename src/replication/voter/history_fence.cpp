@@ -49,9 +49,14 @@ HistoryFence::HistoryFence(const ReplicaOptions& options, const AppliedState& ap
       is_trusted_(std::move(is_trusted)),
       get_cluster_id_(std::move(get_cluster_id)),
       marker_path_(get_etcd_directory(options) / "superseded"),
-      suspension_path_(get_etcd_directory(options) / "suspended"),
-      evidence_(read_file_if_exists(marker_path_)),
-      suspension_(read_file_if_exists(suspension_path_)) {}
+      evidence_(read_file_if_exists(marker_path_)) {
+  // Releases 0.4.0 and 0.5.0 wrote this file for a recovery that they took for a replacement.
+  const Path suspension_path = get_etcd_directory(options) / "suspended";
+  if (std::filesystem::exists(suspension_path)) {
+    publish_file(suspension_path, marker_path_);
+    evidence_ = read_file_if_exists(marker_path_);
+  }
+}
 
 // A voter whose state lists no other hears of a recovery only in this way.
 void HistoryFence::inspect_announced_membership() {
@@ -167,21 +172,6 @@ void HistoryFence::record_evidence(std::string_view source) {
   }
 }
 
-void HistoryFence::update_suspension(const Membership& membership, std::string_view source) {
-  const bool is_suspended =
-      has_log_of_earlier_history(membership) &&
-      count_recoveries(peers_.get_membership()) < count_recoveries(membership);
-  const std::scoped_lock lock(mutex_);
-  if (is_suspended && suspension_ != source) {
-    suspension_ = source;
-    write_file_atomically(suspension_path_, source);
-  } else if (!is_suspended && suspension_) {
-    suspension_.reset();
-    std::error_code ignored;  // After a restart, the next call removes it.
-    std::filesystem::remove(suspension_path_, ignored);
-  }
-}
-
 void HistoryFence::record_fork() {
   record_evidence(kForkEvidence);
 }
@@ -213,14 +203,6 @@ void HistoryFence::check_not_superseded() const {
                 "and run 'weir admin member add' on the recovered cluster",
                 options_.self.name, escape_text(*evidence_),
                 quote_text(get_etcd_directory(options_).string()));
-  }
-  if (suspension_) {
-    throw Error(ErrorCode::unavailable,
-                "'weir-server recover' has replaced the cluster of voter {}, or has cloned it "
-                "without --clone, as {} shows. If the result is a clone, delete nothing here. Run "
-                "'recover --clone' on it and start it, or destroy it and its objects below "
-                "writers/. This voter then resumes. Otherwise see 'A lost quorum' in the manual",
-                options_.self.name, escape_text(*suspension_));
   }
 }
 

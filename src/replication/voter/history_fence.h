@@ -9,9 +9,6 @@
 // Two recoveries from one disk image can have the same number, so that neither is later. The
 // evidence is then an active voter of this cluster that has a quorum in another etcd cluster.
 //
-// A recovery that may be a clone only *suspends* the voter. That outlasts a restart too, but ends
-// with its evidence.
-//
 // A member of the later history that returns with an earlier disk image is not stopped: it is not
 // trusted, and the supervisor replaces its etcd member.
 
@@ -52,10 +49,6 @@ class HistoryFence {
   // It is a lower bound if the state has no membership.
   uint64_t read_log_recovery_number() const;
 
-  // Suspends this voter if `membership` is of a later history, unless it has learnt of that
-  // history from a peer. Otherwise, as for an empty membership, it ends the suspension.
-  void update_suspension(const Membership& membership, std::string_view source);
-
   // Stops this voter, whose log has forked from that of its cluster.
   void record_fork();
   bool has_forked() const;
@@ -77,10 +70,8 @@ class HistoryFence {
   const std::function<bool()> is_trusted_;
   const std::function<uint64_t()> get_cluster_id_;
   const Path marker_path_;
-  const Path suspension_path_;
-  mutable std::mutex mutex_;               // Guards the fields below.
-  std::optional<std::string> evidence_;    // The content of the marker file.
-  std::optional<std::string> suspension_;  // The content of `suspension_path_`.
+  mutable std::mutex mutex_;
+  std::optional<std::string> evidence_;  // The content of the marker file. Needs `mutex_`.
 };
 
 }  // namespace weir::replication

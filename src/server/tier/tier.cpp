@@ -33,6 +33,7 @@ constexpr int kWriterTokensPerGracePeriod = 4;
 constexpr Milliseconds kMaxWriterTokenInterval = 1min;
 // Each search for the cached blocks of deleted objects reads every record of the tier.
 constexpr Milliseconds kMaxBlockErasureInterval = 10min;
+constexpr Milliseconds kMaxHistoryCheckInterval = 5s;
 // A store that hangs delays the start of a node by this much.
 constexpr Milliseconds kHistoryCheckTimeout = 2s;
 constexpr Milliseconds kHistoryCheckPollInterval = 5ms;
@@ -224,9 +225,12 @@ void TierWorker::store_writer_token() {
 
 void TierWorker::check_history() {
   if (is_store_in_use(*replica_.get_state()) && Clock::now() >= next_history_check_) {
-    recovery_monitor_.inspect_tokens();
+    for (const ForeignToken& token : read_foreign_tokens(access_.bucket, *replica_.get_state())) {
+      replica_.inspect_foreign_membership(token.membership,
+                                          fmt::format("object {} of the object store", token.key));
+    }
     next_history_check_ = get_deadline_after(
-        std::min(get_writer_token_interval(replica_.get_retention()), RecoveryMonitor::kInterval));
+        std::min(get_writer_token_interval(replica_.get_retention()), kMaxHistoryCheckInterval));
   }
 }
 

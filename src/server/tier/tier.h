@@ -3,7 +3,6 @@
 #include "server/durability/borrower_poll.h"
 #include "server/durability/segment_replicator.h"
 #include "server/repository/scrubber.h"
-#include "server/tier/recovery_monitor.h"
 #include "server/tier/s3_bucket.h"
 #include "server/tier/segment_evictor.h"
 #include "server/tier/segment_uploader.h"
@@ -63,13 +62,12 @@ class TierWorker {
   const ScrubRate scrub_rate_;
   prometheus::Counter& deleted_count_;
   prometheus::Counter& scrubbed_bytes_;
-  Deadline next_listing_;                                       // Used by `upload_task_` only.
-  Deadline next_unmerged_search_;                               // Likewise.
-  Deadline next_writer_token_;                                  // Used by `token_task_` only.
-  Deadline next_history_check_;                                 // Likewise.
-  RecoveryMonitor recovery_monitor_{access_.bucket, replica_};  // Likewise.
-  Deadline next_shortage_update_;                               // Used by `eviction_task_` only.
-  Deadline next_block_erasure_;                                 // Likewise.
+  Deadline next_listing_;          // Used by `upload_task_` only.
+  Deadline next_unmerged_search_;  // Likewise.
+  Deadline next_writer_token_;     // Used by `token_task_` only.
+  Deadline next_history_check_;    // Likewise.
+  Deadline next_shortage_update_;  // Used by `eviction_task_` only.
+  Deadline next_block_erasure_;    // Likewise.
   std::atomic<size_t> unknown_object_count_ = 0;
   std::atomic<bool> has_tried_history_check_ = false;
 

@@ -15,7 +15,7 @@ namespace {
 
 constexpr size_t kMaxTokenBytes = 256 * kKibibyte;
 // A claim is a member with no name and one of these as its URL. Release 0.3.0 ignores an edge.
-// The etcd peer URL of a presumed claim holds its serialized RecoveryWindow, if it has one.
+// Only releases 0.4.0 and 0.5.0 read a presumed claim, which keeps their old voters suspended.
 constexpr std::string_view kDeclaredClaimUrl = "replaces";
 constexpr std::string_view kPresumedClaimUrl = "may-replace";
 
@@ -54,16 +54,14 @@ Bytes make_token_content(const replication::State& state, const std::string& key
   }
   if (const auto history = find_replaced_history(state, key_prefix)) {
     membership.version = history->presumed_version.value_or(membership.version);
-    const auto window = find_recovery_window(state, membership.version);
     membership.members.push_back(
         {.role = replication::Role::edge,
-         .url = std::string(history->is_declared ? kDeclaredClaimUrl : kPresumedClaimUrl),
-         .etcd_peer_url = window && !history->is_declared ? replication::serialize(*window) : ""});
+         .url = std::string(history->is_declared ? kDeclaredClaimUrl : kPresumedClaimUrl)});
   }
   return replication::wrap_in_envelope(replication::serialize(membership));
 }
 
-// Returns nullopt if the store does not supply the token.
+// Returns nullopt if the store does not supply the token, or if it is damaged.
 std::optional<replication::Membership> read_token_membership(Bucket& bucket,
                                                              const std::string& key) {
   Bytes content(kMaxTokenBytes, '\0');
@@ -73,33 +71,12 @@ std::optional<replication::Membership> read_token_membership(Bucket& bucket,
         replication::unwrap_envelope(content, "writer token"));
   } catch (const Error& error) {
     spdlog::debug("writer token {} has no readable membership: {}", key, error.what());
-    return error.get_code() == ErrorCode::unavailable || error.get_code() == ErrorCode::not_found
-               ? std::nullopt
-               : std::optional(replication::Membership());
-  }
-}
-
-ReplacementClaim get_claim(const replication::Membership& membership) {
-  const auto has_url = [&](std::string_view url) {
-    return std::ranges::count(membership.members, url, &replication::Member::url) > 0;
-  };
-  if (has_url(kDeclaredClaimUrl)) {
-    return ReplacementClaim::declared;
-  }
-  return has_url(kPresumedClaimUrl) ? ReplacementClaim::presumed : ReplacementClaim::none;
-}
-
-std::optional<replication::RecoveryWindow> find_window(const replication::Membership& membership) {
-  const auto claim =
-      std::ranges::find(membership.members, kPresumedClaimUrl, &replication::Member::url);
-  if (claim == membership.members.end() || claim->etcd_peer_url.empty()) {
     return std::nullopt;
   }
-  return replication::deserialize<replication::RecoveryWindow>(claim->etcd_peer_url);
 }
 
 void add_foreign_tokens(Bucket& bucket, const replication::State& state,
-                        const std::string& key_prefix, ForeignTokens& result) {
+                        const std::string& key_prefix, std::vector<ForeignToken>& tokens) {
   std::set<std::string> keys;
   bucket.list_objects(make_token_prefix(key_prefix),
                       [&](std::string_view key) { keys.emplace(key); });
@@ -111,20 +88,18 @@ void add_foreign_tokens(Bucket& bucket, const replication::State& state,
   const bool continues_history = is_current || find_replaced_history(state, key_prefix);
   for (const std::string& key : keys) {
     std::optional<replication::Membership> membership = read_token_membership(bucket, key);
-    result.is_complete = result.is_complete && membership;
     // An inherited prefix also has the tokens of abandoned histories. A count of recoveries, which
     // release 0.3.0 wrote, does not show whether such a history is later than this one.
     if (!membership || (!is_current && !has_recovery_time(*membership))) {
       continue;
     }
-    ForeignToken& token = result.tokens.emplace_back(key, key_prefix, *membership);
-    token.claim = continues_history ? get_claim(*membership) : ReplacementClaim::none;
-    token.window = find_window(*membership);
-    if (token.claim != ReplacementClaim::none) {
+    if (continues_history &&
+        std::ranges::count(membership->members, kDeclaredClaimUrl, &replication::Member::url) > 0) {
       for (const replication::Member& voter : get_membership(state).list_voters()) {
-        token.membership.members.push_back({.url = voter.url});
+        membership->members.push_back({.url = voter.url});
       }
     }
+    tokens.push_back({key, std::move(*membership)});
   }
 }
 
@@ -197,13 +172,13 @@ bool check_sole_writer(Bucket& bucket, replication::ReplicatedLog& log) {
   return !get_tier(*log.get_state()).has_second_writer();
 }
 
-ForeignTokens read_foreign_tokens(Bucket& bucket, const replication::State& state) {
-  ForeignTokens result;
+std::vector<ForeignToken> read_foreign_tokens(Bucket& bucket, const replication::State& state) {
+  std::vector<ForeignToken> tokens;
   // The recovery of an old image writes only under the prefixes that the image knows.
   for (const std::string& key_prefix : list_ancestor_key_prefixes(state)) {
-    add_foreign_tokens(bucket, state, key_prefix, result);
+    add_foreign_tokens(bucket, state, key_prefix, tokens);
   }
-  return result;
+  return tokens;
 }
 
 void adopt_objects(Bucket& bucket, replication::ReplicatedLog& log) {

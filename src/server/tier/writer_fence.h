@@ -2,7 +2,8 @@
 // writers/CLUSTER/TOKEN, once for each key prefix. Those for inherited prefixes stop the deletions
 // of a cluster that still runs in the earlier history. A token holds its cluster's membership and
 // the URLs of the voters that it has replaced. A clone's token under its original's prefix holds
-// neither. A token under the prefix of a ReplacedHistory also has a ReplacementClaim.
+// neither. A token under the prefix of a ReplacedHistory also has a *claim*, which stops every
+// cluster that continues that history, whatever its URLs.
 //
 // The functions are safe when several voters run them at once, and throw unavailable.
 
@@ -18,26 +19,14 @@ namespace weir::server {
 // Returns whether this cluster is the only known writer. Below kHistoryFormatLevel it returns true.
 bool check_sole_writer(Bucket& bucket, replication::ReplicatedLog& log);
 
-// What a token says of every cluster that continues the history of its key prefix.
-enum class ReplacementClaim : uint8_t { none, declared, presumed };
-
 struct ForeignToken {
   std::string key;
-  std::string key_prefix;
   // With a claim, it lists the URLs of the reader's voters.
   replication::Membership membership;
-  ReplacementClaim claim = ReplacementClaim::none;
-  // Of a presumed claim, unless release 0.4.0 has run the recovery.
-  std::optional<replication::RecoveryWindow> window;
-};
-
-struct ForeignTokens {
-  std::vector<ForeignToken> tokens;
-  bool is_complete = true;  // False if a listed token could not be read.
 };
 
 // Returns the foreign tokens that may show a recovery of the cluster of `state`.
-ForeignTokens read_foreign_tokens(Bucket& bucket, const replication::State& state);
+std::vector<ForeignToken> read_foreign_tokens(Bucket& bucket, const replication::State& state);
 
 // Deletes the foreign tokens under all key prefixes, and submits AdoptObjects.
 void adopt_objects(Bucket& bucket, replication::ReplicatedLog& log);

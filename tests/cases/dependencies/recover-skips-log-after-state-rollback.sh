@@ -29,7 +29,7 @@ kill_process voter1 voter2 voter3
 is_control || python3 -c 'import sys
 with open(sys.argv[1], "r+b") as file:
     file.seek(40); byte = file.read(1)[0]; file.seek(40); file.write(bytes([byte ^ 16]))' "$(ls $WORK/voter3/state/*.log | head -1)"
-weir-server recover --config $WORK/voter3.toml --accept-data-loss >$WORK/recover.log 2>&1 || {
+weir-server recover --config $WORK/voter3.toml --accept-data-loss --replace >$WORK/recover.log 2>&1 || {
   cat $WORK/recover.log
   exit 0
 }

@@ -1,7 +1,7 @@
 #!/bin/bash
-# Trigger: all voters are down from before `recover` (new URL, no option) until the recovered voter has acknowledged a push. It cannot
+# Trigger: all voters are down from before `recover` (new URL, --replace) until the recovered voter has acknowledged a push. It cannot
 #   reach the store yet. Two old voters then boot. The recovered voter reaches the store, and stores its token.
-# Expected: the old voters are suspended once they read the token. Failure: they record a clone, and both clusters accept pushes.
+# Expected: the old voters stop once they read the token. Failure: both clusters accept pushes.
 # Control: the recovered voter reaches the store from its start.
 . "$(dirname "$0")/../lib.sh"
 configure_git weir.retryTimeout=5s
@@ -28,7 +28,7 @@ start_process store2 python3 "$HELPERS/mock_object_store.py" "$WORK/store2" $((P
 SECOND_STORE=${STORE/:$((PORT + 99))/:$((PORT + 98))}
 has_new_token() { list_tokens | grep -qvxFf "$WORK/old-tokens"; }
 recover_without_route() { # INDEX
-  unshare --net sh -c 'ip link set lo up && exec "$@"' sh weir-server recover --config "$WORK/voter$1.toml" --accept-data-loss >"$WORK/recover.log" 2>&1 ||
+  unshare --net sh -c 'ip link set lo up && exec "$@"' sh weir-server recover --config "$WORK/voter$1.toml" --accept-data-loss --replace >"$WORK/recover.log" 2>&1 ||
     fail_setup "$(cat "$WORK/recover.log")"
 }
 push_main() { timeout 20 git push -q "$(get_url "$1")/game.git" "${2:-HEAD}:refs/heads/main"; } # INDEX [COMMIT]

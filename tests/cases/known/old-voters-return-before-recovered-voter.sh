@@ -1,7 +1,6 @@
 #!/bin/bash
-# Known issue: these are also the events of a clone that is made from a stopped cluster.
-# Trigger: all voters are down during `recover` (new URL, no option). Two old voters boot before the recovered voter first starts.
-# Expected: one cluster accepts pushes. Failure: the old voters take the recovery for a clone, and both do.
+# Trigger: all voters are down during `recover` (new URL, --replace). Two old voters boot before the recovered voter first starts.
+# Expected: one cluster accepts pushes. Failure: both do.
 # Control: the old voters boot after the recovered voter.
 . "$(dirname "$0")/../lib.sh"
 configure_git weir.retryTimeout=5s
@@ -23,7 +22,7 @@ git commit -q --allow-empty -m first
 { git push -q "$WEIR_URL/game.git" main && wait_until 70 has_token; } || fail_setup "no push or no token"
 has_new_token() { list_tokens | grep -qvxFf "$WORK/old-tokens"; }
 recover_without_route() { # INDEX
-  unshare --net sh -c 'ip link set lo up && exec "$@"' sh weir-server recover --config "$WORK/voter$1.toml" --accept-data-loss >"$WORK/recover.log" 2>&1 ||
+  unshare --net sh -c 'ip link set lo up && exec "$@"' sh weir-server recover --config "$WORK/voter$1.toml" --accept-data-loss --replace >"$WORK/recover.log" 2>&1 ||
     fail_setup "$(cat "$WORK/recover.log")"
 }
 push_main() { timeout 20 git push -q "$(get_url "$1")/game.git" "${2:-HEAD}:refs/heads/main"; } # INDEX [COMMIT]

@@ -34,7 +34,7 @@ stop_node voter1 voter2 voter3
 program=$WORK/unsandboxed-server
 ! is_control || program=$WORK/sandboxed-server
 for _ in 1 2; do
-  $program recover --config $WORK/etc/node.toml --accept-data-loss >/dev/null || fail_setup "recover refused"
+  $program recover --config $WORK/etc/node.toml --accept-data-loss --replace >/dev/null || fail_setup "recover refused"
   start_service
   wait_until 10 curl -sf -m 2 $WEIR_URL/readyz && report_right "the recovered voter serves"
   stop_node voter1

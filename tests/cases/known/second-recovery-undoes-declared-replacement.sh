@@ -1,7 +1,7 @@
 #!/bin/bash
 # Trigger: voter1 is recovered with --replace at a new URL, while two unreachable old voters still run. They are shut down before it
-#   starts. It is later recovered at a third URL with no option. The two old voters then boot.
-# Expected: they refuse pushes. Failure: they record a clone, and both clusters acknowledge an update of main from one old value.
+#   starts. It is later recovered at a third URL in the same way. The two old voters then boot.
+# Expected: they refuse pushes. Failure: both clusters acknowledge an update of main from one old value.
 # Control: no second recovery.
 . "$(dirname "$0")/../lib.sh"
 configure_git weir.retryTimeout=5s
@@ -23,7 +23,7 @@ git commit -q --allow-empty -m first
 { git push -q "$WEIR_URL/game.git" main && wait_until 70 has_token; } || fail_setup "no push or no token"
 has_new_token() { list_tokens | grep -qvxFf "$WORK/old-tokens"; }
 recover_without_route() { # INDEX
-  unshare --net sh -c 'ip link set lo up && exec "$@"' sh weir-server recover --config "$WORK/voter$1.toml" --accept-data-loss >"$WORK/recover.log" 2>&1 ||
+  unshare --net sh -c 'ip link set lo up && exec "$@"' sh weir-server recover --config "$WORK/voter$1.toml" --accept-data-loss --replace >"$WORK/recover.log" 2>&1 ||
     fail_setup "$(cat "$WORK/recover.log")"
 }
 push_main() { timeout 20 git push -q "$(get_url "$1")/game.git" "${2:-HEAD}:refs/heads/main"; } # INDEX [COMMIT]

@@ -1,9 +1,8 @@
 #!/bin/bash
 # Trigger: production runs the previous release. The upgrade is rehearsed on a staging clone: an image is recovered by the new
-#   program at a new URL, with no option, while production serves. The clone is destroyed. Production is upgraded one voter at a time.
+#   program at a new URL, with --clone, while production serves. The clone is destroyed. Production is upgraded one voter at a time.
 # Expected: production accepts pushes after the upgrade.
 # Failure: each upgraded voter suspends itself, and the cluster refuses pushes and ref reads.
-# Control: recover gets --clone.
 . "$(dirname "$0")/../lib.sh"
 configure_git weir.retryTimeout=5s
 get_url() { echo "http://127.0.0.1:$((PORT + $1))"; }
@@ -27,11 +26,8 @@ cp -a "$WORK/voter3" "$WORK/voter7"
 SERVER_PROGRAM=$OLD_SERVER start_node "voter3"
 wait_until 60 is_healthy || fail_setup "no restart"
 configure_voter 7 7 "$STORE"
-options=()
-! is_control || options=(--clone)
 # The clone has no route to the original.
-unshare --net sh -c 'ip link set lo up && exec "$@"' sh weir-server recover --config "$WORK/voter7.toml" --accept-data-loss "${options[@]}" >"$WORK/recover.log" 2>&1 || fail_setup "$(cat "$WORK/recover.log")"
-grep 'The result' "$WORK/recover.log"
+unshare --net sh -c 'ip link set lo up && exec "$@"' sh weir-server recover --config "$WORK/voter7.toml" --accept-data-loss --clone >"$WORK/recover.log" 2>&1 || fail_setup "$(cat "$WORK/recover.log")"
 start_node "voter7"
 has_second_prefix() { (($(list_tokens | grep -oE '[0-9a-f]{32}' | sort -u | wc -l) > 1)); }
 wait_until 60 is_healthy "$(get_url 7)" || fail_setup "the clone does not start"

@@ -2,7 +2,7 @@
 # Promise: the old voters go on if they serve "at some time between `recover` and the recovered voter's first start. An outage
 #   of the store or a later restart does not matter" (docs/operators/object-store.md).
 # Trigger: production runs the previous release, and serves throughout. The upgrade is rehearsed on a staging clone: the new program recovers
-#   an image at a new URL with no option, and starts. It cannot reach the store yet. Production is upgraded one voter at a time.
+#   an image at a new URL with --clone, and starts. It cannot reach the store yet. Production is upgraded one voter at a time.
 #   The clone then reaches the store.
 # Expected: production accepts pushes.
 # Failure: all voters suspend themselves, since they ignore etcd/quorum-time and have no interval from before the upgrade.
@@ -30,7 +30,7 @@ save_image voter3 voter7
 start_node voter3
 wait_until 60 is_healthy || fail_setup "no restart"
 configure_voter 7 7 "${store_setting/:$((PORT + 99))/:$((PORT + 98))}"
-unshare --net sh -c 'ip link set lo up && exec "$@"' sh weir-server recover --config "$WORK/voter7.toml" --accept-data-loss >"$WORK/recover.log" 2>&1 || fail_setup "$(cat "$WORK/recover.log")"
+unshare --net sh -c 'ip link set lo up && exec "$@"' sh weir-server recover --config "$WORK/voter7.toml" --accept-data-loss --clone >"$WORK/recover.log" 2>&1 || fail_setup "$(cat "$WORK/recover.log")"
 echo down >"$WORK/store2/mode"
 sleep 3
 SERVER_PROGRAM=weir-server start_node voter7

@@ -101,7 +101,7 @@ start_cluster() { # VOTER_COUNT EDGE_COUNT [TOML_LINE]...: the nodes voterN and 
   [ -z "${STORE_SETTINGS:-}" ] || weir admin object-store enable --redundant >/dev/null || fail_setup "no object store"
 }
 
-recover_voter() { weir-server recover --config "$WORK/$1.toml" --accept-data-loss >"$WORK/recover.log" 2>&1; }
+recover_voter() { weir-server recover --config "$WORK/$1.toml" --accept-data-loss --replace >"$WORK/recover.log" 2>&1; }
 add_voter() { wait_until 40 weir admin --url "$WEIR_URL" member add "${URL[$1]}"; }
 add_former_voters() { # NAME...: step 4 of "A lost quorum".
   local name

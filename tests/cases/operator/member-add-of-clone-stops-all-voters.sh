@@ -15,7 +15,7 @@ declare_nodes d
 write_config d d
 stop_node a b c
 cp -a $WORK/c $WORK/d # The clone has no route to the original during `recover`.
-weir-server recover --config $WORK/d.toml --accept-data-loss >/dev/null || fail_setup "recover failed"
+weir-server recover --config $WORK/d.toml --accept-data-loss --clone >/dev/null || fail_setup "recover failed"
 start_node a b c d
 wait_until 60 is_ready a b c d || fail_setup "the clone and the original do not both run"
 sleep 5

@@ -49,7 +49,7 @@ leader_position=$(get_log_position $leader) survivor_position=$(get_log_position
 [ -n "$survivor_position" ] || fail_setup "recover printed no position"
 ((${leader_position:-0} > survivor_position)) && furthest=$leader other=$survivor || furthest=$survivor other=$leader
 echo "deposed leader $leader: entry $leader_position; voter $survivor: entry $survivor_position"
-weir-server recover --config $WORK/$furthest.toml --accept-data-loss >/dev/null || exit 0
+weir-server recover --config $WORK/$furthest.toml --accept-data-loss --replace >/dev/null || exit 0
 start_node $furthest
 export WEIR_URL=${URL[$furthest]}
 wait_until 40 is_ready $furthest || fail_setup "the recovered voter is not ready"

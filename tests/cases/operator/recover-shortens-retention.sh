@@ -26,7 +26,7 @@ weir admin repo delete tools --yes >/dev/null && weir admin status | grep -q 'Re
 wait_until 20 is_healthy
 kill_process a b c
 rm -rf $WORK/*.run $WORK/c
-output=$(weir-server recover --config $WORK/a.toml --accept-data-loss 2>&1) || exit 0
+output=$(weir-server recover --config $WORK/a.toml --accept-data-loss --replace 2>&1) || exit 0
 grep -i retention <<<"$output" | grep -qv 'no ref change within' && exit 0
 start_node a
 wait_until 40 is_ready a || fail_setup "the recovered voter is not ready"

@@ -21,7 +21,7 @@ for name in a d; do
   stop_node $name
 done
 foreign_files=(d/repositories/*/segments/*.segment)
-((CONTROL)) || weir-server recover --config a.toml --accept-data-loss >/dev/null || fail_setup "recover failed"
+((CONTROL)) || weir-server recover --config a.toml --accept-data-loss --replace >/dev/null || fail_setup "recover failed"
 write_config d a
 rm -r d/etcd
 start_node a

@@ -13,7 +13,8 @@ from support.voters import copy_data_directory
 
 def _run_recover(voter: Machine, is_confirmed: bool) -> subprocess.CompletedProcess:
     command = ["nsenter", f"--net={voter.host.namespace_file}", str(find_program("weir-server"))]
-    command += ["recover", "--config", str(voter.config)] + ["--accept-data-loss"] * is_confirmed
+    command += ["recover", "--config", str(voter.config), "--replace"]
+    command += ["--accept-data-loss"] * is_confirmed
     return run_command(command, check=is_confirmed)
 
 
