@@ -44,6 +44,23 @@ LogPosition answer_call(const PeerContext& context, const ReadRecordedPositionCa
   return context.position_file.get_recorded_position({call.history_id});
 }
 
+LogPosition answer_call(const AppliedState* applied_state, const ReadRecordedPositionCall& call) {
+  const StatePtr state = applied_state->get();
+  return get_history_id(*state).value == call.history_id ? state->get_position() : LogPosition{};
+}
+
+std::optional<Sequence> answer_call(const PeerContext& context, const ReadLogEndCall& call) {
+  return context.supervisor.read_log_end({call.history_id});
+}
+
+std::string answer_call(const PeerContext& context, const ResumeVoterCall& call) {
+  if (const Member& self = context.replica.get_options().self; call.voter_name != self.name) {
+    throw Error(ErrorCode::invalid_input, "{} is voter {}, not {}", self.url, self.name,
+                quote_text(call.voter_name));
+  }
+  return context.supervisor.resume_member();
+}
+
 bool answer_call(const PeerContext& context, const ConfirmHistoryCall& call) {
   context.supervisor.get_history_fence().check_not_superseded();
   return count_recoveries(context.peers.get_membership()) <= call.recovery_number &&
@@ -152,12 +169,18 @@ std::vector<PeerEndpoint> make_voter_endpoints(const PeerContext& context) {
           make_endpoint<ReadMemberHeadCall>(context),
           make_endpoint<ReadStagedHeadCall>(context),
           make_endpoint<ReadRecordedPositionCall>(context),
+          make_endpoint<ReadLogEndCall>(context),
+          make_endpoint<ResumeVoterCall>(context),
           make_endpoint<ConfirmHistoryCall>(context),
           make_endpoint<ConfirmEntriesCall>(context),
           make_endpoint<ReadLatencyCall>(context, kOpenToEdges),
           make_endpoint<ReadReachableCountCall>(context),
           make_endpoint<AnnounceReplacementCall>(context),
           make_endpoint<ReplaceVoterCall>(context)};
+}
+
+PeerEndpoint make_edge_position_endpoint(const AppliedState& applied_state) {
+  return make_endpoint<ReadRecordedPositionCall>(&applied_state);
 }
 
 PeerEndpoint make_announcement_endpoint(VoterClient& peers) {

@@ -90,7 +90,7 @@ class Replica::Implementation {
         position_file(is_voter() ? std::make_unique<PositionFile>(options, applied_state)
                                  : nullptr),
         supervisor(is_voter() ? std::make_unique<EtcdSupervisor>(options, applied_state, *etcd,
-                                                                 peers, *position_file)
+                                                                 peers, *position_file, store)
                               : nullptr),
         latency_monitor(is_voter()
                             ? std::make_unique<LatencyMonitor>(
@@ -193,8 +193,8 @@ class Replica::Implementation {
   StateStore store;
   StatePtr recovery_point;  // Null if none has been set.
   std::atomic<bool> has_left_history = false;
-  std::atomic<Sequence> durable_sequence = 0;
   AppliedState applied_state;
+  std::atomic<Sequence> durable_sequence = applied_state.get()->get_position().sequence;
   VoterClient peers;
   ClusterClock clock;
   const std::unique_ptr<EtcdClient> etcd;                 // Null on an edge.
@@ -275,6 +275,8 @@ std::vector<PeerEndpoint> Replica::get_peer_endpoints() {
     endpoints = make_voter_endpoints({*this, parts.applied_state, *parts.etcd, *parts.supervisor,
                                       *parts.latency_monitor, parts.clock, *parts.majority_log,
                                       parts.barrier, parts.peers, *parts.position_file});
+  } else {
+    endpoints.push_back(make_edge_position_endpoint(parts.applied_state));
   }
   endpoints.push_back(make_announcement_endpoint(parts.peers));
   endpoints.push_back(make_format_level_endpoint());

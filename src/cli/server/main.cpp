@@ -10,6 +10,7 @@
 #include "cli/server/dev_cluster/dev_cluster.h"
 #include "cli/server/init_cluster.h"
 #include "cli/server/recover.h"
+#include "cli/server/resume.h"
 #include "cli/server/setup/administrator_token.h"
 #include "platform/memory_limit.h"
 #include "platform/stop_signal.h"
@@ -163,12 +164,27 @@ void add_recover_command(CLI::App& app) {
   });
 }
 
+void add_resume_command(CLI::App& app) {
+  CLI::App* command = app.add_subcommand(
+      "resume",
+      "Declare that a running voter's disk is no old image, so that a majority can serve");
+  auto config_path = std::make_shared<std::string>();
+  command->add_option("--config", *config_path, "The voter's TOML configuration")
+      ->type_name("FILE")
+      ->required();
+  command->footer(
+      "After a power loss with a dead voter, run it on each of a majority of the voters. It loses\n"
+      "nothing, provided that none of their disks was restored from an image.");
+  command->callback([config_path] { resume_voter(*config_path); });
+}
+
 int run(int argument_count, char** arguments) {
   CLI::App app("Weir: a replicated Git server", "weir-server");
   try {
     app.set_version_flag("--version", "weir-server " WEIR_VERSION);
     add_run_command(app);
     add_dev_cluster_command(app);
+    add_resume_command(app);
     add_recover_command(app);
     add_init_command(app);
     add_token_command(app);

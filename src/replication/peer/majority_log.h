@@ -18,7 +18,7 @@
 // (staged_heads.h), or if it is late.
 //
 // A voter confirms entries only after it has written a continuity marker that covers them. So a
-// rollback of its files to before a published entry invalidates the marker (rejoin_controller.h).
+// rollback of its files to before a published entry invalidates the marker (start_decision.h).
 
 #pragma once
 

@@ -56,7 +56,7 @@ struct ReadStagedHeadCall {
   static auto get_fields(auto& self) { return std::tie(self.voter_name, self.epoch); }
 };
 
-// PositionFile::get_recorded_position().
+// PositionFile::get_recorded_position(). An edge answers with its applied position in that history.
 struct ReadRecordedPositionCall {
   static constexpr std::string_view kPath = "/peer/v1/replication/recorded-position";
   using Response = LogPosition;
@@ -64,6 +64,26 @@ struct ReadRecordedPositionCall {
   uint64_t history_id = 0;
 
   static auto get_fields(auto& self) { return std::tie(self.history_id); }
+};
+
+// EvidenceCollector::read_log_end().
+struct ReadLogEndCall {
+  static constexpr std::string_view kPath = "/peer/v1/replication/log-end";
+  using Response = std::optional<Sequence>;
+
+  uint64_t history_id = 0;
+
+  static auto get_fields(auto& self) { return std::tie(self.history_id); }
+};
+
+// From `weir-server resume` to its own voter: EtcdSupervisor::resume_member().
+struct ResumeVoterCall {
+  static constexpr std::string_view kPath = "/peer/v1/replication/resume";
+  using Response = std::string;
+
+  std::string voter_name;
+
+  static auto get_fields(auto& self) { return std::tie(self.voter_name); }
 };
 
 // Whether the voter is in history `history_id`, whose count_recoveries() is `recovery_number`, and

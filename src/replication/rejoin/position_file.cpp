@@ -125,12 +125,16 @@ bool PositionFile::is_contradicted_by_record(const LogPosition& head) const {
          (is_rolled_back_ || has_diverged(record.position, head));
 }
 
+std::string PositionFile::describe_rollback() const {
+  return fmt::format(
+      "the log was rolled back: it lacks entry {}, which a voter has served. Stop all voters and "
+      "then restore the newest disks, or declare the loss with `weir-server recover`; the evidence "
+      "is {}",
+      get_initial_record().position.sequence, quote_text(path_.string()));
+}
+
 void PositionFile::throw_rollback_error(ErrorCode code) const {
-  const Error error(code,
-                    "the log was rolled back: it lacks entry {}, which a voter has served. "
-                    "Stop all voters and then restore the newest disks, or declare the loss with "
-                    "`weir-server recover`; the evidence is {}",
-                    get_initial_record().position.sequence, quote_text(path_.string()));
+  const Error error(code, "{}", describe_rollback());
   if (!has_logged_rollback_.exchange(true)) {
     spdlog::error("{}", error.what());
   }

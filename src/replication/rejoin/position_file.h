@@ -37,6 +37,9 @@ class PositionFile {
   // count toward another voter's majority.
   void check_member_head(const LogPosition& head) const;
 
+  // For the operator, once a log is known to lack the recorded position.
+  std::string describe_rollback() const;
+
   // Whether the record is of a later history of the state's cluster, and was not dismissed.
   bool has_later_history() const;
   // Whether the state is of history `history_id`, the record is of no later one, and neither is

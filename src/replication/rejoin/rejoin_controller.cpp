@@ -1,7 +1,5 @@
 #include "replication/rejoin/rejoin_controller.h"
 
-#include <fmt/ranges.h>
-
 #include <algorithm>
 #include <utility>
 
@@ -26,17 +24,6 @@ bool has_file(const DiskStatus& disk, const Bytes& identity) {
   return std::ranges::count(disk.file_identities, identity) > 0;
 }
 
-bool may_run(const VoterReport& report) {
-  return report.standing == Standing::assisting || report.standing == Standing::trusted;
-}
-
-// The order in which voters take the slots of rule 4. A later position goes first, because that
-// voter is less likely to have been rolled back, and so to have forgotten a term.
-bool precedes(const VoterReport& left, const VoterReport& right) {
-  return std::tie(left.failed_assist_count, right.position, left.name) <
-         std::tie(right.failed_assist_count, left.position, right.name);
-}
-
 }  // namespace
 
 void RejoinController::begin(const DiskStatus& disk, const std::optional<ContinuityMarker>& marker,
@@ -45,6 +32,7 @@ void RejoinController::begin(const DiskStatus& disk, const std::optional<Continu
   disk_ = disk;
   has_quorum_ = false;
   is_disk_swapped_ = false;
+  marker_position_ = marker ? marker->position : RaftPosition{};
   const bool is_continuous =
       marker && has_file(disk, marker->file_identity) && disk.position >= marker->position;
   standing_ = is_continuous && !is_disk_suspect_ ? Standing::trusted : Standing::waiting;
@@ -55,67 +43,43 @@ void RejoinController::begin(const DiskStatus& disk, const std::optional<Continu
   known_commit_index_ = std::max<uint64_t>(known_commit_index_, has_applied_entries ? 1 : 0);
 }
 
-RejoinDecision RejoinController::decide(const VoterSurvey& survey) {
-  const bool has_claimed = std::exchange(standing_, Standing::waiting) == Standing::claiming;
-  const VoterReport self = get_report();
-  RaftPosition latest = self.position;
-  uint64_t commit_index = self.known_commit_index;
-  for (const VoterReport& report : survey.reports) {
-    latest = std::max(latest, report.position);
-    commit_index = std::max(commit_index, report.known_commit_index);
-  }
-  const bool have_all_reported = survey.silent_voter_names.empty();
-  const bool is_most_advanced = have_all_reported && self.position == latest && !disk_.is_joining;
-
-  if (std::ranges::any_of(survey.reports, &VoterReport::has_quorum) &&
-      (is_disk_suspect_ || !is_most_advanced)) {
-    return {RejoinAction::request_replacement,
-            "this voter's log may be incomplete, and the other voters have a quorum"};
-  }
-  if (!have_all_reported) {
-    return {RejoinAction::wait,
-            fmt::format("waiting for {}: with no quorum, every voter must report its log position. "
-                        "If that cannot happen, see `weir-server recover`",
-                        fmt::join(survey.silent_voter_names, ", "))};
-  }
-  if (latest.index < commit_index) {
-    return {RejoinAction::wait,
-            "no voter has all committed log entries. Restore a voter's newest data directory, or "
-            "see `weir-server recover`"};
-  }
-  if (!is_most_advanced && !can_assist(survey, latest)) {
-    return {RejoinAction::wait, "waiting for voters with later log positions to form a quorum"};
-  }
-  if (!has_claimed) {
-    standing_ = Standing::claiming;
-    return {RejoinAction::survey_again};
-  }
-  if (is_most_advanced) {
-    standing_ = Standing::trusted;
-    return {RejoinAction::start, "no voter has a later log position"};
-  }
-  standing_ = Standing::assisting;
-  target_position_ = latest;
-  return {RejoinAction::start, "helping the most advanced voter form a quorum"};
+LocalEvidence RejoinController::get_evidence(HistoryEvidence history) const {
+  return {.report = get_report(),
+          .is_joining = disk_.is_joining,
+          .is_disk_suspect = is_disk_suspect_,
+          .is_behind_marker = disk_.position < marker_position_,
+          .history = std::move(history)};
 }
 
-bool RejoinController::can_assist(const VoterSurvey& survey, RaftPosition latest) const {
-  const VoterReport self = get_report();
-  size_t lagging_count = 1;  // This voter, and those that may run or have precedence over it.
-  for (const VoterReport& report : survey.reports) {
-    const bool has_precedence = report.has_log && precedes(report, self);
-    if (report.position < latest &&
-        (may_run(report) || report.standing == Standing::claiming || has_precedence)) {
-      ++lagging_count;
-    }
+StartDecision RejoinController::decide(const VoterSurvey& survey, HistoryEvidence history) {
+  StartDecision decision = decide_start(get_evidence(std::move(history)), survey);
+  switch (decision.action) {
+    case StartAction::claim:
+      standing_ = Standing::claiming;
+      break;
+    case StartAction::start_trusted:
+      standing_ = Standing::trusted;
+      break;
+    case StartAction::start_assisting:
+      standing_ = Standing::assisting;
+      target_position_ = decision.target_position;
+      break;
+    default:
+      standing_ = Standing::waiting;
   }
-  return self.has_log && lagging_count < survey.majority;
+  return decision;
+}
+
+void RejoinController::declare_disk_current() {
+  standing_ = Standing::trusted;
+  target_position_ = {};
 }
 
 void RejoinController::complete_replacement() {
   standing_ = Standing::assisting;
   disk_ = {.is_joining = true};
   known_commit_index_ = 0;
+  marker_position_ = {};
   target_position_ = {};
   is_disk_suspect_ = false;
   is_disk_swapped_ = false;

@@ -5,6 +5,8 @@
 #include <rocksdb/write_batch.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "platform/linux/system_call.h"
 
 namespace weir::replication {
@@ -80,6 +82,41 @@ StateStore::StateStore(Path directory) : directory_(std::move(directory)) {}
 StateStore::~StateStore() = default;
 
 State StateStore::load() {
+  // With an empty directory no file is created, which a restore would mix with its own.
+  create_directories_durably(directory_);
+  if (!list_file_times().empty()) {
+    open_or_discard();
+  }
+  database_.reset();
+  const std::scoped_lock lock(mutex_);
+  closed_files_ = list_file_times();
+  return State(stored_map_);
+}
+
+bool StateStore::has_foreign_files() const {
+  const std::scoped_lock lock(mutex_);
+  if (!closed_files_) {
+    return false;
+  }
+  // A deletion alone brings no other database.
+  return std::ranges::any_of(list_file_times(), [&](const auto& file) {
+    const auto closed_file = closed_files_->find(file.first);
+    return closed_file == closed_files_->end() || closed_file->second != file.second;
+  });
+}
+
+StateStore::FileTimes StateStore::list_file_times() const {
+  FileTimes times;
+  std::error_code ignored;
+  for (const auto& entry : std::filesystem::directory_iterator(directory_, ignored)) {
+    if (const std::optional<FileStatus> status = try_get_file_status(entry.path())) {
+      times.emplace(entry.path(), status->modification_time);
+    }
+  }
+  return times;
+}
+
+void StateStore::open_or_discard() {
   database_.reset();
   try {
     open_and_read();
@@ -95,7 +132,6 @@ State StateStore::load() {
     std::filesystem::rename(directory_, damaged_directory);
     open_and_read();
   }
-  return State(stored_map_);
 }
 
 void StateStore::open_and_read() {
@@ -130,7 +166,17 @@ void StateStore::open_and_read() {
 
 void StateStore::save(const State& state) {
   if (!database_) {
-    load();
+    if (has_foreign_files()) {
+      throw Error(ErrorCode::conflict,
+                  "files have been copied into {} while this node was running. Restart it when the "
+                  "copy is complete",
+                  directory_.string());
+    }
+    {
+      const std::scoped_lock lock(mutex_);
+      closed_files_.reset();
+    }
+    open_or_discard();
   }
   // A batch that fails to grow trips an assertion in Debian's build of RocksDB.
   size_t batch_bytes = 2 * kMaxRecordOverheadBytes;

@@ -1,5 +1,6 @@
 #include "replication/voter/etcd_supervisor.h"
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -26,18 +27,40 @@ constexpr std::chrono::minutes kRecordRetryInterval{1};
 // A follower waits for up to two, after the heartbeats that are still on their way.
 constexpr int kElectionTimeoutsPerPause = 3;
 
+// What follows once this voter is trusted.
+std::string describe_next_step(const VoterSurvey& survey) {
+  std::vector<std::string> untrusted_names = survey.silent_voter_names;
+  size_t trusted_count = 1;
+  for (const VoterReport& report : survey.reports) {
+    if (report.standing == Standing::trusted) {
+      ++trusted_count;
+    } else {
+      untrusted_names.push_back(report.name);
+    }
+  }
+  if (trusted_count >= survey.majority) {
+    return "A majority of the voters now runs.";
+  }
+  std::ranges::sort(untrusted_names);
+  return fmt::format("For a majority, run `weir-server resume` on {} more of these voters: {}.",
+                     survey.majority - trusted_count, fmt::join(untrusted_names, ", "));
+}
+
 }  // namespace
 
 EtcdSupervisor::EtcdSupervisor(const ReplicaOptions& options, const AppliedState& applied_state,
-                               EtcdClient& etcd, VoterClient& peers, PositionFile& position_file)
+                               EtcdClient& etcd, VoterClient& peers, PositionFile& position_file,
+                               const StateStore& store)
     : options_(options),
       applied_state_(applied_state),
       etcd_(etcd),
       peers_(peers),
       position_file_(position_file),
+      store_(store),
       history_fence_(
           options, applied_state, peers, [this] { return is_trusted(); },
           [this] { return get_trusted_cluster_id(); }),
+      evidence_collector_(options, applied_state, peers, position_file, history_fence_),
       membership_file_(options),
       controller_(options.self.name),
       marker_file_(options.runtime_directory, options.data_directory),
@@ -92,6 +115,37 @@ uint64_t EtcdSupervisor::get_log_cluster_id(uint64_t recovery_number) const {
              : 0;
 }
 
+std::string EtcdSupervisor::resume_member() {
+  const std::string& name = options_.self.name;
+  const OwnLog log = inspect_own_log();
+  const ClusterSurvey survey = evidence_collector_.survey_voters({});
+  history_fence_.inspect_announced_membership();
+  history_fence_.check_not_superseded();
+  if (std::ranges::any_of(survey.voters.reports, &VoterReport::has_quorum)) {
+    return fmt::format("The cluster has a quorum, so voter {} needs no declaration.", name);
+  }
+  if (log.report.standing != Standing::trusted) {
+    auto [history, evidence] = evidence_collector_.collect_resume_evidence(survey, log);
+    const std::scoped_lock lock(mutex_);
+    if (!wal_reader_ || controller_.get_report().position < log.report.position) {
+      throw Error(ErrorCode::unavailable, "the log of voter {} has changed during the check", name);
+    }
+    const std::string objection = find_resume_objection(
+        controller_.get_evidence(std::move(history)), evidence, survey.voters);
+    if (!objection.empty()) {
+      throw Error(
+          ErrorCode::conflict,
+          "voter {} cannot resume: {}. Start the other voters, or see `weir-server recover`", name,
+          objection);
+    }
+    spdlog::warn("the operator has declared that this voter's disk is no old image");
+    controller_.declare_disk_current();
+    observe_member();
+  }
+  return fmt::format("Voter {} is trusted until its next reboot. {}", name,
+                     describe_next_step(survey.voters));
+}
+
 std::string EtcdSupervisor::get_problem() const {
   const std::scoped_lock lock(mutex_);
   return problem_;
@@ -141,74 +195,79 @@ void EtcdSupervisor::begin_rejoin() {
   check_etcd_directory_owner(options_);
   check_recovery_is_recorded(options_, get_membership(*applied_state_.get()));
   WalReader wal_reader(get_etcd_directory(options_));
-  controller_.begin(wal_reader.refresh(), marker_file_.read(),
-                    applied_state_.get()->get_position().sequence > 0);
+  const DiskStatus& disk = wal_reader.refresh();
+  check_no_files_were_copied(disk);
+  is_log_absent_ = disk.is_empty();
+  controller_.begin(disk, marker_file_.read(), applied_state_.get()->get_position().sequence > 0);
   wal_reader_.emplace(std::move(wal_reader));
+}
+
+// The copy may be incomplete, and a member that ran on it would damage it.
+void EtcdSupervisor::check_no_files_were_copied(const DiskStatus& disk) const {
+  if (store_.has_foreign_files() || (is_log_absent_ && !disk.is_empty())) {
+    throw Error(ErrorCode::conflict,
+                "files have been copied into {} while this voter was running. Restart it when the "
+                "copy is complete",
+                quote_text(options_.data_directory.string()));
+  }
+}
+
+OwnLog EtcdSupervisor::inspect_own_log() {
+  const VoterReport report = get_report();
+  const std::scoped_lock lock(mutex_);
+  return {report, wal_reader_ ? wal_reader_->get_cluster_id() : 0,
+          marker_file_.read_recovery_number()};
 }
 
 std::optional<EtcdBootstrap> EtcdSupervisor::try_rejoin(const std::stop_token& stop_token) {
   // A member that cannot run must not be replaced: its successor would fail in the same way.
   check_etcd_ports(options_);
-  std::unique_lock lock(mutex_);
-  if (controller_.is_trusted()) {
-    return EtcdBootstrap{};
+  const OwnLog log = inspect_own_log();
+  ClusterSurvey survey;
+  HistoryEvidence history;
+  if (log.report.standing != Standing::trusted) {
+    survey = evidence_collector_.survey_voters(stop_token);
+    history = evidence_collector_.collect_start_evidence(survey, log, stop_token);
   }
-  lock.unlock();
-  const VoterSurvey survey = survey_voters(stop_token);
-  if (history_fence_.has_log_of_earlier_history(membership_) ||
-      has_log_of_other_cluster(survey, stop_token)) {
-    history_fence_.inspect_membership(membership_, "the membership of the other voters");
+  if (history.has_log_of_earlier_history) {
+    history_fence_.inspect_membership(survey.membership, "the membership of the other voters");
     history_fence_.check_not_superseded();
-    if (std::ranges::none_of(survey.reports, &VoterReport::has_quorum)) {
-      // The later history lists this voter, and the position of its log would block the others.
-      const std::scoped_lock archive_lock(mutex_);
-      // The directory may be an image that is older than the marker.
-      if (marker_file_.read_recovery_number().value_or(0) < count_recoveries(membership_)) {
-        marker_file_.remove();
-      }
-      archive_etcd_directory(options_);
-      throw Error(ErrorCode::unavailable, "{} was from before a recovery, and has been renamed",
-                  quote_text(get_etcd_directory(options_).string()));
-    }
-    const std::scoped_lock suspicion_lock(mutex_);
-    controller_.suspect_disk();
   }
-  discard_marker_of_earlier_history();
-  if (survey.silent_voter_names.empty() &&
-      std::ranges::none_of(survey.reports, &VoterReport::has_quorum)) {
-    const auto is_empty = [](const VoterReport& report) { return report.position.index == 0; };
-    if (!survey.reports.empty() && std::ranges::all_of(survey.reports, is_empty) &&
-        is_empty(get_report()) && applied_state_.get()->get_position().sequence == 0) {
-      check_cluster_may_be_founded(options_);
-    }
-    copy_recorded_positions(stop_token);
-  }
-  lock.lock();
-  // Without a stored membership the log's history is unknown, so its position is not comparable.
-  if (get_membership(*applied_state_.get()).version == 0 && count_recoveries(membership_) > 0 &&
-      std::ranges::any_of(survey.reports, &VoterReport::has_quorum)) {
-    controller_.suspect_disk();
-  }
+  std::unique_lock lock(mutex_);
+  check_no_files_were_copied(wal_reader_->refresh());
   observe_member();
-  const RejoinDecision decision = controller_.decide(survey);
+  const StartDecision decision = controller_.decide(survey.voters, std::move(history));
   const bool has_log = controller_.get_report().has_log;
   lock.unlock();
 
-  if (decision.action == RejoinAction::survey_again) {
-    return std::nullopt;
+  switch (decision.action) {
+    case StartAction::wait:
+      set_problem(decision.reason);
+      return std::nullopt;
+    case StartAction::claim:
+      return std::nullopt;
+    case StartAction::archive_log:
+      archive_log(survey.membership);
+    case StartAction::discard_marker:
+      lock.lock();
+      marker_file_.remove();
+      controller_.begin(wal_reader_->refresh(), std::nullopt, /*has_applied_entries=*/true);
+      return std::nullopt;
+    case StartAction::request_replacement: {
+      EtcdBootstrap bootstrap = replace_member(survey, stop_token);
+      spdlog::info("joining etcd as a new member: {}", decision.reason);
+      return bootstrap;
+    }
+    case StartAction::start_trusted:
+    case StartAction::start_assisting:
+      break;
   }
-  if (decision.action == RejoinAction::wait) {
-    set_problem(decision.reason);
-    return std::nullopt;
-  }
-  if (decision.action == RejoinAction::request_replacement) {
-    EtcdBootstrap bootstrap = replace_member(survey, stop_token);
-    spdlog::info("joining etcd as a new member: {}", decision.reason);
-    return bootstrap;
+  if (log.report.standing == Standing::trusted) {
+    return EtcdBootstrap{};
   }
   spdlog::info("starting the etcd member: {}", decision.reason);
   EtcdBootstrap bootstrap{.is_new_cluster = !has_log};
-  for (const Member& voter : list_voters_except(membership_, options_.self)) {
+  for (const Member& voter : list_voters_except(survey.membership, options_.self)) {
     bootstrap.other_peer_urls.push_back(voter.etcd_peer_url);
   }
   // With the ids of an earlier cluster from this address, the member could vote in that one.
@@ -218,108 +277,22 @@ std::optional<EtcdBootstrap> EtcdSupervisor::try_rejoin(const std::stop_token& s
   return bootstrap;
 }
 
-VoterSurvey EtcdSupervisor::survey_voters(const std::stop_token& stop_token) {
-  if (list_voters_except(peers_.get_membership(), options_.self).empty()) {
-    ask_possible_voters(options_, *applied_state_.get(), peers_, stop_token);
-  }
-  const std::vector<Member> voters = list_voters_except(peers_.get_membership(), options_.self);
-  VoterSurvey survey;
-  for (const std::optional<VoterStatus>& status : peers_.read_statuses(voters, stop_token)) {
-    if (status) {
-      survey.reports.push_back(status->report);
-      peers_.learn_membership(status->membership);
-    }
-  }
-  membership_ = peers_.get_membership();
-  if (membership_.find_member(options_.self.name) == nullptr) {
-    throw Error(ErrorCode::not_found, "the cluster has no voter {}; see `weir admin member add`",
-                options_.self.name);
-  }
-  for (const Member& voter : list_voters_except(membership_, options_.self)) {
-    if (std::ranges::count(survey.reports, voter.name, &VoterReport::name) == 0) {
-      survey.silent_voter_names.push_back(voter.name);
-    }
-  }
-  // A joining or leaving voter has a vote only in a configuration that includes it. Without that
-  // count, a second voter that stops just after etcd has promoted it could never start again.
-  const size_t voter_count =
-      std::ranges::count_if(membership_.list_voters(), [&](const Member& voter) {
-        return voter.phase == MemberPhase::active || voter.name == options_.self.name;
-      });
-  survey.majority = get_majority(voter_count);
-  return survey;
-}
-
-// The marker outlives the etcd directory, which the operator deletes after a recovery. Its commit
-// index would then show the other voters a loss of entries that their history never had.
-void EtcdSupervisor::discard_marker_of_earlier_history() {
-  if (get_membership(*applied_state_.get()).version == 0 || position_file_.has_later_history() ||
-      history_fence_.read_log_recovery_number() >= count_recoveries(membership_)) {
-    return;
-  }
+void EtcdSupervisor::archive_log(const Membership& membership) {
   const std::scoped_lock lock(mutex_);
-  // The data directory may be an image that is older than the marker, so it does not show the
-  // marker's history.
-  const std::optional<uint64_t> marker_recovery_number = marker_file_.read_recovery_number();
-  if (!controller_.get_report().has_log && marker_recovery_number &&
-      *marker_recovery_number < count_recoveries(membership_)) {
+  // The directory may be an image that is older than the marker.
+  if (marker_file_.read_recovery_number().value_or(0) < count_recoveries(membership)) {
     marker_file_.remove();
-    controller_.begin(wal_reader_->refresh(), std::nullopt, /*has_applied_entries=*/true);
   }
+  archive_etcd_directory(options_);
+  throw Error(ErrorCode::unavailable, "{} was from before a recovery, and has been renamed",
+              quote_text(get_etcd_directory(options_).string()));
 }
 
-bool EtcdSupervisor::has_log_of_other_cluster(const VoterSurvey& survey,
-                                              const std::stop_token& stop_token) {
-  const ReadLogClusterIdCall call{count_recoveries(membership_)};
-  if (get_membership(*applied_state_.get()).version > 0 ||
-      history_fence_.read_log_recovery_number() >= call.recovery_number ||
-      !has_same_addresses(*membership_.find_member(options_.self.name), options_.self)) {
-    return false;
-  }
-  const uint64_t own_id = get_log_cluster_id(history_fence_.read_log_recovery_number());
-  const auto is_in_other_cluster = [&](const VoterReport& report) {
-    const Member* voter = membership_.find_member(report.name);
-    try {
-      const uint64_t other_id =
-          voter == nullptr
-              ? 0
-              : peers_.call(*voter, call, get_deadline_after(kProbeTimeout), stop_token);
-      return other_id != 0 && other_id != own_id;
-    } catch (const Error& error) {
-      if (error.get_code() != ErrorCode::not_found) {
-        throw;
-      }
-      return false;
-    }
-  };
-  return own_id != 0 && std::ranges::any_of(survey.reports, is_in_other_cluster);
-}
-
-// After a restore of all disks, the position files of a minority may be the only evidence. Each
-// voter of the first quorum has it before its member starts.
-void EtcdSupervisor::copy_recorded_positions(const std::stop_token& stop_token) {
-  const HistoryId history_id = get_history_id(*applied_state_.get());
-  if (history_id == HistoryId{}) {
-    return;
-  }
-  for (const Member& voter : list_voters_except(membership_, options_.self)) {
-    try {
-      position_file_.merge_position(history_id,
-                                    peers_.call(voter, ReadRecordedPositionCall{history_id.value},
-                                                get_deadline_after(kProbeTimeout), stop_token));
-    } catch (const Error& error) {
-      if (error.get_code() != ErrorCode::not_found) {
-        throw;
-      }
-    }
-  }
-}
-
-EtcdBootstrap EtcdSupervisor::replace_member(const VoterSurvey& survey,
+EtcdBootstrap EtcdSupervisor::replace_member(const ClusterSurvey& survey,
                                              const std::stop_token& stop_token) {
   const std::string& contact_name =
-      std::ranges::find_if(survey.reports, &VoterReport::has_quorum)->name;
-  const Member* contact_voter = membership_.find_member(contact_name);
+      std::ranges::find_if(survey.voters.reports, &VoterReport::has_quorum)->name;
+  const Member* contact_voter = survey.membership.find_member(contact_name);
   if (contact_voter == nullptr) {
     throw Error(ErrorCode::unavailable, "voter {} has just left the cluster", contact_name);
   }
@@ -338,7 +311,7 @@ EtcdBootstrap EtcdSupervisor::replace_member(const VoterSurvey& survey,
   create_directories_durably(directory);
   std::filesystem::permissions(directory, std::filesystem::perms::owner_all);
   write_file_atomically(get_joining_flag_path(directory), "");
-  history_fence_.record_join(membership_);
+  history_fence_.record_join(survey.membership);
   controller_.complete_replacement();
   return bootstrap;
 }
@@ -350,6 +323,7 @@ void EtcdSupervisor::run_member(const EtcdBootstrap& bootstrap, const std::stop_
   EtcdProcess process(options_, bootstrap, *directory_lock_);
   std::unique_lock lock(mutex_);
   member_start_time_ = process.get_start_time();
+  is_log_absent_ = false;
   problem_.clear();
   bool had_quorum = false;
   while (!stop_token.stop_requested() && !controller_.should_stop(process.get_run_time())) {

@@ -6,18 +6,18 @@
 #include "replication/peer/voter_client.h"
 #include "replication/rejoin/marker_file.h"
 #include "replication/rejoin/membership_file.h"
-#include "replication/rejoin/position_file.h"
-#include "replication/voter/history_fence.h"
+#include "replication/state/state_store.h"
+#include "replication/voter/evidence_collector.h"
 
 namespace weir::replication {
 
-// Runs a voter's etcd member: starts it when RejoinController allows, restarts it when it exits,
+// Runs a voter's etcd member: starts it when decide_start() allows, restarts it when it exits,
 // and keeps the continuity marker current. The public methods are thread-safe.
 class EtcdSupervisor {
  public:
   // All arguments must outlive the supervisor. Throws not_found if etcd is not installed.
   EtcdSupervisor(const ReplicaOptions& options, const AppliedState& applied_state, EtcdClient& etcd,
-                 VoterClient& peers, PositionFile& position_file);
+                 VoterClient& peers, PositionFile& position_file, const StateStore& store);
 
   // Returns when the member has exited. Only one thread may call it.
   void stop() { thread_ = {}; }
@@ -42,6 +42,14 @@ class EtcdSupervisor {
   // empty, or is not known to be of the history whose count_recoveries() is `recovery_number`.
   uint64_t get_log_cluster_id(uint64_t recovery_number) const;
 
+  std::optional<Sequence> read_log_end(HistoryId history_id) {
+    return evidence_collector_.read_log_end(history_id);
+  }
+
+  // The operator declares that this voter's disk is no old image (rejoin/resume_check.h). Returns
+  // what happens next, for the operator. Throws conflict if the declaration is refused.
+  std::string resume_member();
+
   // Why the member is not running. Empty while it runs.
   std::string get_problem() const;
 
@@ -61,15 +69,12 @@ class EtcdSupervisor {
   void begin_rejoin();
   // Returns nullopt if the member may not start yet.
   std::optional<EtcdBootstrap> try_rejoin(const std::stop_token& stop_token);
-  VoterSurvey survey_voters(const std::stop_token& stop_token);
-  void discard_marker_of_earlier_history();
-  // For a state without a membership, which does not show the log's history: whether a voter of the
-  // recovered cluster has a log of another etcd cluster. Throws unless each of `survey.reports`
-  // answers.
-  bool has_log_of_other_cluster(const VoterSurvey& survey, const std::stop_token& stop_token);
-  // Throws unless every other voter answers.
-  void copy_recorded_positions(const std::stop_token& stop_token);
-  EtcdBootstrap replace_member(const VoterSurvey& survey, const std::stop_token& stop_token);
+  // Throws conflict if another program has written state/ or etcd/ since this process read them.
+  // Requires `mutex_`.
+  void check_no_files_were_copied(const DiskStatus& disk) const;
+  OwnLog inspect_own_log();
+  [[noreturn]] void archive_log(const Membership& membership);
+  EtcdBootstrap replace_member(const ClusterSurvey& survey, const std::stop_token& stop_token);
   // Returns when the member has ended.
   void run_member(const EtcdBootstrap& bootstrap, const std::stop_token& stop_token);
   void record_membership();
@@ -92,7 +97,9 @@ class EtcdSupervisor {
   EtcdClient& etcd_;
   VoterClient& peers_;
   PositionFile& position_file_;
+  const StateStore& store_;
   HistoryFence history_fence_;
+  EvidenceCollector evidence_collector_;
   std::atomic<bool> is_corruption_reported_ = false;
   std::atomic<bool> is_election_requested_ = false;
   std::atomic<bool> has_current_state_ = false;
@@ -100,7 +107,6 @@ class EtcdSupervisor {
 
   // Used by `thread_` only.
   std::optional<File> directory_lock_;
-  Membership membership_;                   // As of the last survey.
   std::optional<Backoff> restart_backoff_;  // Set while starts fail.
   MembershipFile membership_file_;
   Clock::time_point next_record_time_;  // In the future after a failed update of that file.
@@ -112,6 +118,7 @@ class EtcdSupervisor {
   std::optional<Clock::time_point> member_start_time_;  // Empty while the member is stopped.
   Clock::time_point quorum_time_;  // The start of the last read, unless a probe has failed.
   bool is_leader_ = false;
+  bool is_log_absent_ = false;  // The log has been empty, and no member has started since.
   std::string problem_ = "the etcd member has not started yet";
 
   PeriodicTask probe_task_;

@@ -89,16 +89,19 @@ void check_recovery_is_recorded(const ReplicaOptions& options,
   }
 }
 
-void check_cluster_may_be_founded(const ReplicaOptions& options) {
-  const std::optional<MembershipRecord> record = MembershipFile(options).read_if_current();
-  if (record && !list_voters_except(record->membership, options.self).empty()) {
-    throw Error(ErrorCode::unavailable,
-                "no voter has a log, but {} shows an earlier cluster. Check that {} is mounted, or "
-                "stop this voter and then restore it. To found a new cluster, delete that file on "
-                "each voter",
-                quote_text(options.membership_file.string()),
-                quote_text(options.data_directory.string()));
+std::string find_founding_objection(const ReplicaOptions& options) {
+  try {
+    const std::optional<MembershipRecord> record = MembershipFile(options).read_if_current();
+    if (!record || list_voters_except(record->membership, options.self).empty()) {
+      return "";
+    }
+  } catch (const Error& error) {
+    return error.what();
   }
+  return fmt::format(
+      "no voter has a log, but {} shows an earlier cluster. Check that {} is mounted, or stop this "
+      "voter and then restore it. To found a new cluster, delete that file on each voter",
+      quote_text(options.membership_file.string()), quote_text(options.data_directory.string()));
 }
 
 void ask_possible_voters(const ReplicaOptions& options, const State& state, VoterClient& peers,

@@ -24,9 +24,9 @@ void check_recovery_is_recorded(const ReplicaOptions& options, const Membership&
 void ask_possible_voters(const ReplicaOptions& options, const State& state, VoterClient& peers,
                          const std::stop_token& stop_token);
 
-// Call it if no voter has a log. Throws unavailable if the membership file shows a cluster of
-// several voters, which a new one must not replace unnoticed.
-void check_cluster_may_be_founded(const ReplicaOptions& options);
+// Returns a message for the operator if the membership file is damaged or shows a cluster of
+// several voters, which a new one must not replace unnoticed. Otherwise the result is empty.
+std::string find_founding_objection(const ReplicaOptions& options);
 
 // Renames the etcd directory, if there is one, to etcd.before-recovery, in place of an earlier one.
 // The caller holds the directory's lock.

@@ -1,5 +1,6 @@
 #include "server/node/late_mount_detector.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
@@ -10,13 +11,14 @@
 namespace weir::server {
 namespace {
 
-// Whether the path of `file` now names another file.
-bool is_replaced(const File& file) {
-  struct stat open_status{};
-  struct stat path_status{};
-  return ::fstat(file.get_descriptor(), &open_status) == 0 &&
-         ::stat(file.get_path().c_str(), &path_status) == 0 &&
-         (open_status.st_dev != path_status.st_dev || open_status.st_ino != path_status.st_ino);
+// Whether the path of `file` now names a file of another mount. Files that are copied over the
+// directory do not count, since nothing shows when the copy is complete.
+bool is_covered_by_mount(const File& file) {
+  struct statx open_status{};
+  struct statx path_status{};
+  return ::statx(file.get_descriptor(), "", AT_EMPTY_PATH, STATX_MNT_ID, &open_status) == 0 &&
+         ::statx(AT_FDCWD, file.get_path().c_str(), 0, STATX_MNT_ID, &path_status) == 0 &&
+         open_status.stx_mnt_id != path_status.stx_mnt_id;
 }
 
 }  // namespace
@@ -25,10 +27,10 @@ bool LateMountDetector::detect_mount() {
   // The node may have applied entries of the volume's log since the mount.
   const bool was_state_empty = std::exchange(was_state_empty_, node_.has_empty_state());
   const File& lock = node_.get_directory_lock();
-  if (!was_state_empty || !is_replaced(lock)) {
+  if (!was_state_empty || !is_covered_by_mount(lock)) {
     return false;
   }
-  spdlog::warn("data directory {} has been mounted or replaced; loading it",
+  spdlog::warn("data directory {} has been mounted; loading it",
                quote_text(lock.get_path().parent_path().string()));
   return true;
 }

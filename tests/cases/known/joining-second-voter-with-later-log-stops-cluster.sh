@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: neither of two voters starts if the second is still joining and has the later log.
 # Promise: after all voters reboot, the cluster is down only until every one is back.
 # Trigger: both voters lose power after etcd has promoted voter2, and before the log lists it as active. voter2 has an entry
 #   that voter1 lacks, since a leader sends an entry before it syncs it. To hit that window, the script stops the server of

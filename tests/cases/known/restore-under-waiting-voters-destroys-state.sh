@@ -3,10 +3,9 @@
 # Trigger: all voters boot with empty data directories and wait. The operator copies the newest data into each directory,
 #   without stopping the voter first, and then restarts the voters. The log has been trimmed.
 # Expected: the voters serve the acknowledged ref after the restart.
-# Actual: the waiting node has an empty RocksDB database open in state/, and deletes the restored table files when it closes it.
+# Failure: the waiting node has an empty RocksDB database open in state/, and deletes the restored table files when it closes it.
 #   Each voter moves state/ to state.damaged, and no ref can be read.
 # Control: the voters are stopped before the copy.
-# Known issue: a running node deletes the table files that are copied into its state/.
 . "$(dirname "$0")/../lib.sh"
 configure_git weir.retryTimeout=5s
 voters="voter1 voter2 voter3"

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue (race): a voter that refuses an image keeps its etcd member running.
 # Promise: after the data disks of all voters are restored from images, the cluster stops and loses nothing, until "the newest
 #   disks return" (docs/guarantees.md).
 # Trigger: the voters refuse the rolled-back log until etcd has taken a snapshot, about 90 s, and are restarted once. (About 190 s need

@@ -23,18 +23,17 @@ TEST(RejoinController, CountsAVoterThatIsAboutToStartOnAnOutdatedSurvey) {
   RejoinController c = begin_without_marker("c", 24);
 
   EXPECT_EQ(c.decide(make_survey(outdated_a, rolled_back_b.get_report())).action,
-            RejoinAction::survey_again);
-  EXPECT_EQ(rolled_back_b.decide(make_survey(current_a, c.get_report())).action,
-            RejoinAction::wait);
+            StartAction::claim);
+  EXPECT_EQ(rolled_back_b.decide(make_survey(current_a, c.get_report())).action, StartAction::wait);
 }
 
 TEST(RejoinController, RefusesToStartWhenEveryDiskIsBehindAMarker) {
   RejoinController a("a");
   a.begin({.position = {2, 10}, .file_identities = {"a"}}, ContinuityMarker{"a", {2, 20}, 20},
           true);
-  const RejoinDecision decision = a.decide(make_survey(begin_without_marker("b", 10).get_report(),
-                                                       begin_without_marker("c", 9).get_report()));
-  EXPECT_EQ(decision.action, RejoinAction::wait);
+  const StartDecision decision = a.decide(make_survey(begin_without_marker("b", 10).get_report(),
+                                                      begin_without_marker("c", 9).get_report()));
+  EXPECT_EQ(decision.action, StartAction::wait);
   EXPECT_THAT(decision.reason, testing::HasSubstr("weir-server recover"));
 }
 

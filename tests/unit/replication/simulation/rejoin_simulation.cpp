@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "replication/model/members.h"
+#include "replication/rejoin/resume_check.h"
 
 namespace weir::replication {
 namespace {
@@ -32,6 +33,85 @@ void RejoinSimulation::run() {
     inject_fault();
   }
   heal_and_check_recovery();
+}
+
+void RejoinSimulation::run_with_operator() {
+  for (size_t fault = 0; fault < kFaultCount; ++fault) {
+    for (size_t step = pick(pick(2) == 0 ? kMaxStepsBetweenFaults : 30); step > 0; --step) {
+      run_cluster_step();
+      if (pick(10) == 0) {
+        declare_disk_current(pick(machines_.size()));
+      }
+    }
+    inject_fault();
+  }
+  heal_and_check_recovery();
+  check_resumption_after_power_loss();
+  heal_and_check_recovery();
+}
+
+// The operator declares a current disk, and by mistake an old one, unless nothing shows its age.
+void RejoinSimulation::declare_disk_current(size_t index) {
+  Machine& machine = machines_[index];
+  const RaftPosition position = raft_.members[index].disk.get_position();
+  const ResumeEvidence evidence{.lacks_recorded_entry = position.index < machine.recorded_index};
+  const bool is_visibly_old =
+      evidence.lacks_recorded_entry || (machine.marker && position < machine.marker->position);
+  if (!machine.process || machine.process->controller.is_trusted() ||
+      machine.process->replacement_serial != 0 || (machine.is_impaired && !is_visibly_old)) {
+    return;
+  }
+  VoterSurvey survey{.majority = get_majority(machines_.size())};
+  for (size_t other = 0; other < machines_.size(); ++other) {
+    if (other != index && machines_[other].process &&
+        raft_.members[other].partition_side == raft_.members[index].partition_side) {
+      survey.reports.push_back(machines_[other].process->controller.get_report());
+    }
+  }
+  RejoinController& controller = machine.process->controller;
+  LocalEvidence local = controller.get_evidence({});
+  local.is_behind_marker &= defect_ != RejoinDefect::resumes_on_old_disk;
+  if (find_resume_objection(
+          local, defect_ == RejoinDefect::resumes_on_old_disk ? ResumeEvidence{} : evidence, survey)
+          .empty()) {
+    ++coverage_.resumption_count;
+    controller.declare_disk_current();
+    observe_member(index, controller.get_report().has_quorum);
+  } else {
+    coverage_.refused_resumption_count += is_visibly_old ? 1 : 0;
+  }
+}
+
+void RejoinSimulation::check_resumption_after_power_loss() {
+  for (size_t step = 0; std::ranges::any_of(machines_, &Machine::is_impaired); ++step) {
+    if (step == kMaxRecoverySteps) {
+      throw Violation("a voter stays impaired:" + describe_voters());
+    }
+    run_cluster_step();
+  }
+  const size_t majority = get_majority(machines_.size());
+  const size_t first_dead_index = pick(machines_.size());
+  for (size_t index = 0; index < machines_.size(); ++index) {
+    reboot(index);
+    const bool is_dead = (index + first_dead_index) % machines_.size() >= majority;
+    raft_.members[index].partition_side = is_dead ? static_cast<int>(index) + 1 : 0;
+  }
+  const size_t committed_count = raft_.get_committed().size();
+  for (size_t step = 0; step < kMaxStepsBetweenFaults; ++step) {
+    run_cluster_step();
+  }
+  if (raft_.get_committed().size() > committed_count) {
+    throw Violation("a majority resumed with no declaration");
+  }
+  for (size_t step = 0; raft_.get_committed().size() == committed_count; ++step) {
+    if (step == kMaxRecoverySteps) {
+      throw Violation("a majority of current disks did not resume:" + describe_voters());
+    }
+    run_cluster_step();
+    if (const size_t index = pick(machines_.size()); raft_.members[index].partition_side == 0) {
+      declare_disk_current(index);
+    }
+  }
 }
 
 DiskStatus RejoinSimulation::read_disk(size_t index) const {
@@ -215,11 +295,11 @@ void RejoinSimulation::act_on_survey(size_t index) {
   process.next_surveyed_index = 0;
   survey.majority = defect_ == RejoinDefect::allows_any_assistant ? machines_.size() + 1
                                                                   : get_majority(machines_.size());
-  const RejoinAction action = process.controller.decide(survey).action;
-  if (action == RejoinAction::start) {
+  const StartAction action = process.controller.decide(survey).action;
+  if (action == StartAction::start_trusted || action == StartAction::start_assisting) {
     coverage_.assistance_count += process.controller.is_trusted() ? 0 : 1;
     start_member(index);
-  } else if (action == RejoinAction::request_replacement) {
+  } else if (action == StartAction::request_replacement) {
     const size_t sponsor =
         std::stoul(std::ranges::find_if(survey.reports, &VoterReport::has_quorum)->name);
     if (const std::optional<size_t> leader = raft_.find_leader(sponsor)) {
@@ -274,6 +354,7 @@ void RejoinSimulation::observe_member(size_t index, bool has_quorum) {
   controller.observe(read_disk(index), has_quorum);
   raft_.members[index].disk.is_joining &= !controller.is_trusted();
   if (std::optional<ContinuityMarker> marker = controller.get_marker()) {
+    machine.recorded_index = std::max(machine.recorded_index, marker->commit_index);
     machine.marker = std::move(marker);
   }
   if (controller.is_trusted() && raft_.is_stable_voter(index)) {

@@ -1,5 +1,6 @@
-// Runs the real RejoinController on every voter of a RaftModel, with a fake clock and fake disks,
-// under a seeded schedule of crashes, reboots, partitions, and emptied and rolled-back disks.
+// Runs decide_start() and RejoinController on every voter of a RaftModel, with a fake clock and
+// fake disks, under a seeded schedule of crashes, reboots, partitions, and emptied and rolled-back
+// disks.
 
 #pragma once
 
@@ -16,6 +17,7 @@ enum class RejoinDefect {
   ignores_silent_voters,
   ignores_marker_position,
   allows_any_assistant,
+  resumes_on_old_disk,
 };
 
 class RejoinSimulation {
@@ -25,11 +27,16 @@ class RejoinSimulation {
   // Runs the faults, then heals them. Throws Violation if a committed entry is lost, a read is
   // stale, or the cluster does not return to full strength by itself.
   void run();
+  // The same with `weir-server resume` at random times, and then a power loss that leaves a bare
+  // majority, which must serve after its declarations, and not before.
+  void run_with_operator();
 
   // How often a voter started by each rule, for checking that the schedules reach them.
   struct Coverage {
     size_t assistance_count = 0;
     size_t replacement_count = 0;
+    size_t resumption_count = 0;
+    size_t refused_resumption_count = 0;  // Of an old disk.
   };
   const Coverage& get_coverage() const { return coverage_; }
 
@@ -50,6 +57,7 @@ class RejoinSimulation {
   struct Machine {
     std::optional<Process> process;
     std::optional<ContinuityMarker> marker;
+    uint64_t recorded_index = 0;  // The position file, which is on another disk.
     uint64_t boot_number = 0;
     uint64_t file_number = 0;  // Changes when the log file is created anew.
     std::vector<DiskCopy> copies;
@@ -66,6 +74,8 @@ class RejoinSimulation {
   void reboot(size_t index);
   void damage_disk(size_t index);
   void run_cluster_step();
+  void declare_disk_current(size_t index);
+  void check_resumption_after_power_loss();
   void heal_and_check_recovery();
   std::string describe_voters() const;
 

@@ -74,6 +74,27 @@ TEST(RejoinSimulation, FindsEachDefect) {
   }
 }
 
+struct ResumeSimulation : RejoinSimulation {
+  using RejoinSimulation::RejoinSimulation;
+  void run() { run_with_operator(); }
+};
+
+TEST(ResumeSimulation, LosesNoCommittedEntryAndResumesWithAMajority) {
+  RejoinSimulation::Coverage total;
+  const auto add_coverage = [&](const ResumeSimulation& simulation) {
+    total.resumption_count += simulation.get_coverage().resumption_count;
+    total.refused_resumption_count += simulation.get_coverage().refused_resumption_count;
+  };
+  EXPECT_EQ(run_schedules<ResumeSimulation>(get_seed_count(), add_coverage), kNoViolations);
+  EXPECT_GT(total.resumption_count, 3 * get_seed_count());
+  EXPECT_GT(total.refused_resumption_count, get_seed_count());
+}
+
+TEST(ResumeSimulation, FindsADeclarationThatIgnoresEvidence) {
+  EXPECT_TRUE(finds_violation<ResumeSimulation>(RejoinDefect::resumes_on_old_disk,
+                                                "a committed entry was lost"));
+}
+
 TEST(BarrierSimulation, MissesNoPublishedEntry) {
   const uint64_t seed_count = get_seed_count();
   BarrierSimulation::Coverage total;
