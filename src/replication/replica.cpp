@@ -8,6 +8,7 @@
 #include "replication/leader_tasks.h"
 #include "replication/log/appender.h"
 #include "replication/log/log_follower.h"
+#include "replication/log/outage_tracker.h"
 #include "replication/log/read_barrier.h"
 #include "replication/model/history.h"
 #include "replication/model/receipts.h"
@@ -115,7 +116,7 @@ class Replica::Implementation {
     return std::make_unique<MajorityLog>(
         options.self.name, *etcd, applied_state, peers, *position_file,
         MajorityLog::Callbacks{update_marker, [this] { supervisor->report_corruption(); },
-                               [this] { return supervisor->has_probed_quorum(); }});
+                               [this] { return supervisor->has_leader(); }});
   }
 
   LogFollower::Callbacks make_follower_callbacks() {
@@ -204,6 +205,7 @@ class Replica::Implementation {
   const std::unique_ptr<EtcdSupervisor> supervisor;       // Null on an edge.
   const std::unique_ptr<LatencyMonitor> latency_monitor;  // Null on an edge.
   const std::unique_ptr<MajorityLog> majority_log;        // Null on an edge.
+  OutageTracker outage_tracker;
   ReadBarrier barrier;
   Appender appender;
   LogFollower follower;
@@ -296,8 +298,10 @@ StatePtr Replica::pass_read_barrier(Milliseconds timeout) {
     if (implementation_->supervisor) {
       implementation_->supervisor->report_current_state();
     }
+    implementation_->outage_tracker.record_success();
     return state;
   } catch (const Error&) {
+    implementation_->outage_tracker.record_failure(Clock::now());
     if (const std::string problem = implementation_->get_problem(); !problem.empty()) {
       throw Error(ErrorCode::unavailable, "node {} is not current: {}", get_options().self.name,
                   problem);
@@ -390,6 +394,10 @@ BarrierCounts Replica::get_barrier_counts() const {
   return log == nullptr
              ? BarrierCounts{}
              : BarrierCounts{log->get_staged_round_count(), log->get_proposed_round_count()};
+}
+
+std::chrono::seconds Replica::get_retry_hint() const {
+  return implementation_->outage_tracker.get_hint(Clock::now(), generate_nonce());
 }
 
 bool Replica::has_probed_quorum() const {

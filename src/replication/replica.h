@@ -80,6 +80,8 @@ class Replica final : public ReplicatedLog {
   bool has_degraded_disk() const;
   ReplicaStatus get_status() const;
   BarrierCounts get_barrier_counts() const;
+  // For a client that this node refuses: see log/outage_tracker.h.
+  std::chrono::seconds get_retry_hint() const;
   // A hint that costs no round trip: whether this is a voter whose latest probe found a quorum.
   bool has_probed_quorum() const;
 

@@ -47,3 +47,17 @@ def test_a_voter_with_a_slow_disk_executes_no_write_and_is_not_ready(git, start_
             node.wait_until_ready()
         others[0].kill()
         slow.wait_until_ready()  # No majority is healthier now.
+
+
+def test_the_retry_hint_grows_during_a_loss_of_the_quorum(start_cluster):
+    cluster = start_cluster()
+    path = f"/{cluster.create_repository()}.git/info/refs?service=git-upload-pack"
+    survivor, *others = cluster.voters
+    for node in others:
+        node.kill()
+
+    def has_hint():
+        response = survivor.send_request("GET", path)
+        return response.status == 503 and int(response.headers["Retry-After"]) > 0
+
+    wait_until(has_hint, "a refusal has a retry hint")

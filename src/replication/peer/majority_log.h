@@ -36,7 +36,7 @@ class MajorityLog final : public Log {
     std::function<void()> update_marker;
     // Called while the member's log is damaged, or differs from that of a majority.
     std::function<void()> report_corruption;
-    // Whether the member's latest probe has found a quorum. It must not block. A staged head is
+    // Whether the member has lately had a quorum or a leader. It must not block. A staged head is
     // right without one, but callers take a barrier for a sign that the log accepts entries.
     std::function<bool()> has_quorum;
   };

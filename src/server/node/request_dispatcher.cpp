@@ -9,6 +9,7 @@
 #include "server/http/credentials.h"
 #include "server/peer/node_history.h"
 #include "util/clock.h"
+#include "util/outage.h"
 #include "util/text.h"
 #include "wire/history_identity.h"
 #include "wire/protocol.h"
@@ -46,7 +47,7 @@ bool is_essential_request(const net::Request& request) {
 }
 
 RequestDispatcher::RequestDispatcher(Authorizer authorizer, net::Handler forward,
-                                     const replication::ReplicatedLog& log,
+                                     const replication::Replica& log,
                                      AdmissionController& admission, SiteService& sites,
                                      Metrics& metrics)
     : router_(std::move(authorizer), std::bind_front(&RequestDispatcher::invoke_route, this)),
@@ -107,7 +108,15 @@ void RequestDispatcher::dispatch_request(net::Request& request, net::Response& r
     apply_browser_policy(request, response);
     router_.dispatch(request, response);
   } catch (const std::exception& exception) {
-    record_error(request, to_error(exception));
+    const Error error = to_error(exception);
+    record_error(request, error);
+    // Between nodes a hint means that no other peer can answer either (util/outage.h).
+    if (error.get_code() == ErrorCode::unavailable && !is_outage(error) &&
+        !is_essential_request(request)) {
+      if (const std::chrono::seconds hint = log_.get_retry_hint(); hint.count() > 0) {
+        throw error.with_retry_after(hint);
+      }
+    }
     throw;
   }
   if (spdlog::should_log(spdlog::level::debug)) {

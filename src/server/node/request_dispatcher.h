@@ -1,6 +1,6 @@
 #pragma once
 
-#include "replication/replicated_log.h"
+#include "replication/replica.h"
 #include "server/http/admission.h"
 #include "server/http/router.h"
 #include "server/metrics/metrics.h"
@@ -18,9 +18,8 @@ class RequestDispatcher {
  public:
   // `forward` handles the routes that need a voter, and is empty on a voter. The references must
   // outlive the dispatcher.
-  RequestDispatcher(Authorizer authorizer, net::Handler forward,
-                    const replication::ReplicatedLog& log, AdmissionController& admission,
-                    SiteService& sites, Metrics& metrics);
+  RequestDispatcher(Authorizer authorizer, net::Handler forward, const replication::Replica& log,
+                    AdmissionController& admission, SiteService& sites, Metrics& metrics);
 
   Router& get_router() { return router_; }
 
@@ -36,7 +35,7 @@ class RequestDispatcher {
 
   Router router_;
   const net::Handler forward_;
-  const replication::ReplicatedLog& log_;
+  const replication::Replica& log_;
   AdmissionController& admission_;
   SiteService& sites_;
   Metrics& metrics_;

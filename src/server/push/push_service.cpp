@@ -38,8 +38,10 @@ prometheus::Counter& add_push_counter(Metrics& metrics, const std::string& outco
 class Push {
  public:
   Push(const SegmentReplicator& replicator, const DiskSpace& disk, storage::IngestOptions options,
-       Repository& repository, const PushRequest& request, PushOutcome& outcome)
+       BranchHolds& branch_holds, Repository& repository, const PushRequest& request,
+       PushOutcome& outcome)
       : replicator_(replicator),
+        branch_holds_(branch_holds),
         repository_(repository),
         request_(request),
         outcome_(outcome),
@@ -256,6 +258,9 @@ class Push {
     command.push.is_atomic = request_.is_atomic;
     command.push.push = request_.identity;
     command.push.segments = propose_segments();
+    for (const replication::RefUpdate& update : command.push.updates) {
+      branch_holds_.wait_for_release(repository_.get_id(), update.name);
+    }
     try {
       return proposal_->commit(command);
     } catch (const UnknownCommitOutcome&) {
@@ -265,6 +270,7 @@ class Push {
   }
 
   const SegmentReplicator& replicator_;
+  BranchHolds& branch_holds_;
   Repository& repository_;
   const PushRequest& request_;
   PushOutcome& outcome_;
@@ -335,7 +341,8 @@ std::vector<RefRejection> PushService::execute_push(Repository& repository,
   try {
     repository.get_replica().require_format_level(replication::kMinWritableFormatLevel, "a push");
     std::vector<RefRejection> rejections =
-        Push(replicator_, disk_, ingest_options_, repository, request, outcome).execute();
+        Push(replicator_, disk_, ingest_options_, branch_holds_, repository, request, outcome)
+            .execute();
     (rejections.empty() ? accepted_count_ : rejected_count_).Increment();
     duration_.Observe(get_seconds_since(start));
     return rejections;

@@ -5,6 +5,7 @@
 #include "replication/model/update_refs.h"
 #include "server/checks/push_options.h"
 #include "server/durability/segment_replicator.h"
+#include "server/push/branch_holds.h"
 #include "server/push/push_outcome.h"
 #include "server/repository/disk_space.h"
 #include "server/repository/repository.h"
@@ -58,7 +59,11 @@ class PushService {
   std::vector<replication::RefRejection> execute_push(Repository& repository,
                                                       const PushRequest& request);
 
+  // A push waits for the holds of its refs before it commits.
+  BranchHolds& get_branch_holds() { return branch_holds_; }
+
  private:
+  BranchHolds branch_holds_;
   const SegmentReplicator& replicator_;
   const DiskSpace& disk_;
   const storage::IngestOptions ingest_options_;  // Each push sets its epoch and callbacks.

@@ -249,8 +249,9 @@ void receive_push(const ReceivePackRouteParts& parts, const std::shared_ptr<Subm
 }  // namespace
 
 void register_receive_pack_routes(Router& router, const ReceivePackRouteParts& parts) {
-  const auto submits = std::make_shared<SubmitService>(parts.repositories, parts.peers, parts.disk,
-                                                       parts.replicator, parts.metrics);
+  const auto submits =
+      std::make_shared<SubmitService>(parts.repositories, parts.peers, parts.disk, parts.replicator,
+                                      parts.pushes.get_branch_holds(), parts.metrics);
   submits->register_routes(router);
   const auto disk_probe = std::make_shared<DiskProbe>(parts.replica.get_options().data_directory);
   router.add_route({"GET", "/{repository}.git/info/refs", Access::write,

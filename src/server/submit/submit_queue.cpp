@@ -13,6 +13,13 @@ constexpr size_t kMaxBatchCount = 256;
 constexpr uint64_t kMaxBatchBytes = 16 * kMebibyte;
 // How long a batch is built again while pushes to the branch come first.
 constexpr std::chrono::seconds kMaxRaceDuration{30};
+// A batch that has lost for this long holds back the pushes to its branch.
+constexpr Milliseconds kMaxUnheldDuration{500};
+// A push that was committing when the hold began can defeat the first of these.
+constexpr int kMinHeldAttemptCount = 2;
+// A hold lasts this many times as long as the failed attempt, unless the batch lands first.
+constexpr int kHoldDurationFactor = 3;
+constexpr Milliseconds kMinHoldDuration{1'000};
 // A voter that lags for longer takes a barrier, whose failure names the cause.
 constexpr std::chrono::seconds kMaxCatchUpDuration{1};
 
@@ -40,8 +47,9 @@ struct SubmitQueue::Entry {
   std::condition_variable changed;  // It is done, or first in its queue.
 };
 
-SubmitQueue::SubmitQueue(const SegmentReplicator& replicator, Metrics& metrics)
+SubmitQueue::SubmitQueue(const SegmentReplicator& replicator, HoldSetter set_hold, Metrics& metrics)
     : replicator_(replicator),
+      set_hold_(std::move(set_hold)),
       batch_count_(metrics.add_counter("weir_submit_batches_total",
                                        "Batches of submits that this node has committed")),
       repeated_batch_count_(metrics.add_counter(
@@ -87,14 +95,35 @@ proto::SubmitResult SubmitQueue::land_submit(Repository& repository,
 }
 
 size_t SubmitQueue::land_batch(Repository& repository, const Batch& batch) {
+  const auto set_hold = [&](Milliseconds duration) {
+    proto::BranchHold hold;
+    hold.set_repository_id(repository.get_id());
+    hold.set_branch(batch.front()->request.branch());
+    hold.set_duration_ms(duration.count());
+    set_hold_(hold);
+  };
+  int hold_count = 0;
   try {
-    const Deadline deadline = get_deadline_after(kMaxRaceDuration);
-    for (int failure_count = 0; Clock::now() < deadline; ++failure_count) {
+    const Clock::time_point start_time = Clock::now();
+    for (int failure_count = 0;; ++failure_count) {
+      const Clock::time_point attempt_time = Clock::now();
       if (const size_t count =
               try_land_batch(repository, batch, failure_count >= kMaxInexactFenceCount)) {
+        if (hold_count > 0) {
+          set_hold({});
+        }
         return count;
       }
       repeated_batch_count_.Increment();
+      const Clock::time_point now = Clock::now();
+      if (now - start_time >= kMaxRaceDuration && hold_count >= kMinHeldAttemptCount) {
+        break;
+      }
+      if (now - start_time >= kMaxUnheldDuration) {
+        ++hold_count;
+        set_hold(std::max(kMinHoldDuration, kHoldDurationFactor * std::chrono::ceil<Milliseconds>(
+                                                                      now - attempt_time)));
+      }
     }
     throw Error(ErrorCode::unavailable, "pushes to the branch came first for {} s",
                 kMaxRaceDuration.count());

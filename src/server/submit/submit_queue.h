@@ -15,8 +15,11 @@ namespace weir::server {
 // repeat work. Thread-safe.
 class SubmitQueue {
  public:
+  // Sets a hold (push/branch_holds.h) on every voter that answers.
+  using HoldSetter = std::function<void(const proto::BranchHold&)>;
+
   // The references must outlive the queue.
-  SubmitQueue(const SegmentReplicator& replicator, Metrics& metrics);
+  SubmitQueue(const SegmentReplicator& replicator, HoldSetter set_hold, Metrics& metrics);
 
   // The objects of `request` are committed. After an exception it may or may not land.
   proto::SubmitResult land_submit(Repository& repository, const proto::SubmitRequest& request);
@@ -31,6 +34,7 @@ class SubmitQueue {
   size_t try_land_batch(Repository& repository, const Batch& batch, bool needs_exact_lock_fence);
 
   const SegmentReplicator& replicator_;
+  const HoldSetter set_hold_;
   prometheus::Counter& batch_count_;
   prometheus::Counter& repeated_batch_count_;
 

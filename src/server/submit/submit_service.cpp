@@ -18,6 +18,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::string_view kQueuePath = "/peer/v1/submit";
+constexpr std::string_view kHoldPath = "/peer/v1/branch-hold";
+constexpr PeerTimeouts kHoldTimeouts{.silent = 500ms, .busy = 1s};
 // Leaving a live voter by mistake only costs a repetition.
 constexpr PeerTimeouts kTimeouts{.silent = 1s, .busy = 20s};
 
@@ -30,11 +32,12 @@ prometheus::Counter& add_submit_counter(Metrics& metrics, const std::string& out
 
 SubmitService::SubmitService(RepositoryRegistry& repositories, PeerClient& peers,
                              const DiskSpace& disk, const SegmentReplicator& replicator,
-                             Metrics& metrics)
+                             BranchHolds& branch_holds, Metrics& metrics)
     : repositories_(repositories),
       peers_(peers),
       disk_(disk),
-      queue_(replicator, metrics),
+      branch_holds_(branch_holds),
+      queue_(replicator, std::bind_front(&SubmitService::hold_branch_on_voters, this), metrics),
       landed_count_(add_submit_counter(metrics, "landed")),
       refused_count_(add_submit_counter(metrics, "refused")) {}
 
@@ -88,6 +91,33 @@ proto::SubmitResult SubmitService::call_voter(const Peer& voter,
   return parse_message<proto::SubmitResult>(peers_.send(voter, call).body, ErrorCode::corruption);
 }
 
+void SubmitService::hold_branch_on_voters(const proto::BranchHold& hold) {
+  set_local_hold(hold);
+  std::vector<Peer> voters = peers_.list_voters();
+  std::erase_if(voters, [&](const Peer& voter) { return peers_.is_suspected(voter); });
+  const Bytes body = hold.SerializeAsString();
+  run_on_threads(voters.size(), std::max<size_t>(voters.size(), 1), [&](size_t index) {
+    try {
+      net::ClientRequest call =
+          peers_.make_request(voters[index], "POST", kHoldPath, kHoldTimeouts);
+      call.body = body;
+      peers_.send(voters[index], call);
+    } catch (const Error& error) {
+      // A voter of release 0.5.0 lacks the route.
+      spdlog::debug("voter {} has not set a branch hold: {}", voters[index].name, error.what());
+    }
+  });
+}
+
+void SubmitService::set_local_hold(const proto::BranchHold& hold) {
+  branch_holds_.set_hold(hold.repository_id(), hold.branch(), Milliseconds(hold.duration_ms()));
+}
+
+void SubmitService::serve_hold(net::Request& request, net::Response& response) {
+  set_local_hold(parse_message<proto::BranchHold>(request.read_body(64 * kKibibyte)));
+  response.send(net::kBinaryContentType, "");
+}
+
 void SubmitService::serve_voter(net::Request& request, net::Response& response) {
   const auto submit =
       parse_message<proto::SubmitRequest>(request.read_body(wire::kMaxRequestBytes));
@@ -133,6 +163,8 @@ void SubmitService::serve_landing(net::Request& request, net::Response& response
 void SubmitService::register_routes(Router& router) {
   router.add_route({"POST", std::string(kQueuePath), Access::peer,
                     std::bind_front(&SubmitService::serve_voter, this)});
+  router.add_route({"POST", std::string(kHoldPath), Access::peer,
+                    std::bind_front(&SubmitService::serve_hold, this)});
   router.add_route({"POST", make_native_pattern(wire::kLandingEndpoint), Access::read,
                     std::bind_front(&SubmitService::serve_landing, this)});
 }

@@ -2,6 +2,7 @@
 
 #include "server/http/router.h"
 #include "server/peer/peer_client.h"
+#include "server/push/branch_holds.h"
 #include "server/repository/disk_space.h"
 #include "server/repository/registry.h"
 #include "server/submit/submit_queue.h"
@@ -14,15 +15,15 @@ class SubmitService {
  public:
   // The references must outlive the service.
   SubmitService(RepositoryRegistry& repositories, PeerClient& peers, const DiskSpace& disk,
-                const SegmentReplicator& replicator, Metrics& metrics);
+                const SegmentReplicator& replicator, BranchHolds& branch_holds, Metrics& metrics);
 
   // The objects of `request` are committed. `is_repeated` says that another copy may have been
   // executed; after a refusal none lands. After an exception the submit may or may not land.
   proto::SubmitResult land_submit(Repository& repository, const proto::SubmitRequest& request,
                                   bool is_repeated);
 
-  // Adds the route through which other voters reach the queue, and the one that tells a client what
-  // its commit has landed as. The service must outlive `router`'s use.
+  // Adds the routes through which other voters reach the queue and the holds, and the one that
+  // tells a client what its commit has landed as. The service must outlive `router`'s use.
   void register_routes(Router& router);
 
  private:
@@ -30,12 +31,16 @@ class SubmitService {
   proto::SubmitResult send_to_queue(Repository& repository, proto::SubmitRequest request,
                                     bool& is_repeated);
   proto::SubmitResult call_voter(const Peer& voter, const proto::SubmitRequest& request);
+  void hold_branch_on_voters(const proto::BranchHold& hold);
+  void set_local_hold(const proto::BranchHold& hold);
+  void serve_hold(net::Request& request, net::Response& response);
   void serve_voter(net::Request& request, net::Response& response);
   void serve_landing(net::Request& request, net::Response& response);
 
   RepositoryRegistry& repositories_;
   PeerClient& peers_;
   const DiskSpace& disk_;
+  BranchHolds& branch_holds_;
   SubmitQueue queue_;
   prometheus::Counter& landed_count_;
   prometheus::Counter& refused_count_;

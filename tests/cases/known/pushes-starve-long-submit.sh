@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue (race): the README describes it.
 # Trigger: a job pushes to main without a pause, while 5,000 commits are submitted to it.
 # Expected: the submit lands.
 # Failure: each replay is outdated before it is committed, and the submit fails after 30 s.
