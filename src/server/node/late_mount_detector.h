@@ -1,5 +1,6 @@
 #pragma once
 
+#include "platform/file_status.h"
 #include "server/node/node.h"
 
 namespace weir::server {
@@ -18,6 +19,7 @@ class LateMountDetector {
 
  private:
   const Node& node_;
+  const FileTime start_time_ = get_current_file_time();
   bool was_state_empty_;  // At the previous call.
 };
 
