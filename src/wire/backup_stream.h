@@ -16,6 +16,10 @@ inline constexpr std::string_view kBackupManifestName = "manifest";
 inline constexpr uint64_t kBackupFormatVersion = 1;
 // With this query parameter, a backup or a restore goes on past entries that have no intact copy.
 inline constexpr std::string_view kAllowDamageParameter = "allow_damage";
+// With this one, a backup has the records that belong to no repository.
+inline constexpr std::string_view kClusterRecordsParameter = "cluster_records";
+// With this one, their restore includes the tokens.
+inline constexpr std::string_view kTokensParameter = "tokens";
 
 class BackupStreamWriter {
  public:

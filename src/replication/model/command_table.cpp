@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "replication/model/backups.h"
+#include "replication/model/cluster_image.h"
 #include "replication/model/commit_push.h"
 #include "replication/model/deleted_repositories.h"
 #include "replication/model/entry_deletions.h"
@@ -97,6 +98,7 @@ const CommandTable& get_command_table() {
       make_row<RenewPins>(),
       make_row<ReplaceEntries>(),
       make_row<ReplaceLostSegments>(),
+      make_row<RestoreClusterImage>(),
       make_row<RestoreRepository>(),
       make_row<RevokeReceipts>(),
       make_row<RevokeIdentity>(),

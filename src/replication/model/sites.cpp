@@ -37,6 +37,14 @@ uint64_t get_site_version(const State& state) {
   return state.find(kSiteVersion.make_key()).value_or(0);
 }
 
+void restore_site(State& state, const proto::Site& site) {
+  ChangeSite addition;
+  addition.change.set_name(site.name());
+  *addition.change.mutable_networks() = site.networks();
+  addition.apply(state);
+  state.put(kSites.make_key(site.name()), site);
+}
+
 SiteIndex::SiteIndex(std::vector<proto::Site> sites) : sites_(std::move(sites)) {
   for (size_t site_index = 0; site_index < sites_.size(); ++site_index) {
     for (const std::string& text : sites_[site_index].networks()) {

@@ -18,6 +18,9 @@ std::vector<proto::Site> list_sites(const State& state);
 // Differs after each change of a site. It is 0 before the first.
 uint64_t get_site_version(const State& state);
 
+// For commands. Throws as the addition of `site` by ChangeSite does.
+void restore_site(State& state, const proto::Site& site);
+
 // Finds the site of an address in logarithmic time. Const methods are thread-safe.
 class SiteIndex {
  public:

@@ -120,6 +120,22 @@ void erase_sign_in_token(State& state, const Token& token) {
   put_user(state, user);
 }
 
+void restore_user(State& state, proto::User user) {
+  check_identity(user.identity());
+  const Key<std::string> account_key = make_account_key(user.issuer(), user.subject());
+  const bool has_account = !user.subject().empty();
+  if (find_user(state, user.identity()) || (has_account && state.find(account_key)) ||
+      (user.is_disabled() && !list_token_ids(state, user.identity()).empty())) {
+    throw Error(ErrorCode::conflict, "user {} is in use", quote_text(user.identity()));
+  }
+  user.clear_token_count();
+  user.clear_provider_groups();
+  put_user(state, user);
+  if (has_account) {
+    state.put(account_key, user.identity());
+  }
+}
+
 std::string SignIn::apply(State& state) const {
   proto::User user = link_account(state, record);
   const std::string identity = user.identity();

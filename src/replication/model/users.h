@@ -36,6 +36,9 @@ std::vector<std::string> list_sign_in_token_ids(
     size_t max_count = std::numeric_limits<size_t>::max());
 // For commands.
 void erase_sign_in_token(State& state, const Token& token);
+// For commands: adds `user` without its sign-in tokens. Throws conflict if its identity or account
+// has a record, or if it is disabled and its identity has a token.
+void restore_user(State& state, proto::User user);
 
 // Stores a sign-in token, and returns its identity. Throws invalid_input for a malformed identity,
 // and permission_denied if the identity is disabled, is in no group, or belongs to another account.

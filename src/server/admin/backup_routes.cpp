@@ -4,6 +4,7 @@
 
 #include "platform/random.h"
 #include "replication/model/backups.h"
+#include "replication/model/cluster_image.h"
 #include "replication/model/offloaded_segments.h"
 #include "replication/model/receipts.h"
 #include "replication/model/repository_image.h"
@@ -36,9 +37,11 @@ constexpr uint64_t kIdOffsetLimit = uint64_t{1} << 42;
 
 void send_backup(const BackupRouteParts& parts, net::Request& request, net::Response& response) {
   const auto ticket = parts.admission.admit(CostClass::bulk, {.deadline = Deadline::max()});
-  send_backup_stream(parts.repositories, request.read_body(kMaxFileListBytes),
-                     request.parameters.contains(wire::kAllowDamageParameter),
-                     [&]() -> Sink& { return response.start_stream(net::kBinaryContentType); });
+  send_backup_stream(
+      parts.repositories, request.read_body(kMaxFileListBytes),
+      {.accepts_damage = request.parameters.contains(wire::kAllowDamageParameter),
+       .has_cluster_records = request.parameters.contains(wire::kClusterRecordsParameter)},
+      [&]() -> Sink& { return response.start_stream(net::kBinaryContentType); });
 }
 
 void record_backup(const BackupRouteParts& parts, net::Request& request, net::Response& response) {
@@ -115,14 +118,15 @@ void restore_segment(const BackupRouteParts& parts, net::Request& request,
 }
 
 // Every voter holds the whole state in memory, so the size of an image has no other limit.
-replication::RepositoryImage read_image(replication::ReplicatedLog& log, net::Request& request) {
+template <typename Image>
+Image read_image(replication::ReplicatedLog& log, net::Request& request) {
   const Bytes body = request.read_body(UINT64_MAX);
-  const ByteView payload = replication::unwrap_envelope(body, "repository state");
+  const ByteView payload = replication::unwrap_envelope(body, "backup state file");
   // Members of different releases would apply later entries differently to unknown records.
   log.require_format_level(
       std::max(replication::get_envelope_level(body), replication::kMinWritableFormatLevel),
       "the restore of this backup");
-  return replication::deserialize<replication::RepositoryImage>(payload);
+  return replication::deserialize<Image>(payload);
 }
 
 void commit_image(replication::ReplicatedLog& log, SegmentProposal& proposal,
@@ -146,7 +150,7 @@ void commit_image(replication::ReplicatedLog& log, SegmentProposal& proposal,
 void restore_state(const BackupRouteParts& parts, net::Request& request, net::Response& response) {
   const RepositoryPointer repository =
       parts.repositories.get_repository(request.get_parameter("name"));
-  replication::RepositoryImage image = read_image(parts.replica, request);
+  auto image = read_image<replication::RepositoryImage>(parts.replica, request);
   check_restorable(*repository);
   // A watch position from another restore of the same snapshot must not be valid here.
   image.last_id += generate_nonce() % kIdOffsetLimit;
@@ -162,12 +166,33 @@ void restore_state(const BackupRouteParts& parts, net::Request& request, net::Re
   send_json(response, {{"name", repository->get_name()}});
 }
 
+void restore_cluster_records(const BackupRouteParts& parts, net::Request& request,
+                             net::Response& response) {
+  replication::RestoreClusterImage command{
+      read_image<replication::ClusterImage>(parts.replica, request)};
+  parts.replica.require_format_level(replication::RestoreClusterImage::kFormatLevel,
+                                     "the restore of groups, sites, users and tokens");
+  if (!request.parameters.contains(wire::kTokensParameter)) {
+    command.image.tokens.clear();
+  }
+  const replication::RestoredCounts counts = parts.replica.submit(command);
+  spdlog::info("{} restored {} groups and {} tokens", quote_text(request.identity),
+               counts.group_count, counts.token_count);
+  send_json(response, {{"groups", counts.group_count},
+                       {"sites", counts.site_count},
+                       {"users", counts.user_count},
+                       {"tokens", counts.token_count},
+                       {"skipped", counts.skipped_count}});
+}
+
 }  // namespace
 
 void register_backup_routes(Router& router, const BackupRouteParts& parts) {
   const auto bind = [&](auto* handler) { return std::bind_front(handler, parts); };
   router.add_route({"POST", "/admin/v1/backup", Access::admin, bind(send_backup)});
   router.add_route({"PUT", "/admin/v1/last-backup", Access::admin, bind(record_backup)});
+  router.add_route(
+      {"PUT", "/admin/v1/restored-records", Access::admin, bind(restore_cluster_records)});
   // The placeholder is not {repository}, so that these need administration of the whole cluster:
   // a restore is checked for damage, but its objects are not verified as those of a push are.
   router.add_route(

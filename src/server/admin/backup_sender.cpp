@@ -6,6 +6,7 @@
 #include <list>
 #include <nlohmann/json.hpp>
 
+#include "replication/model/cluster_image.h"
 #include "replication/model/format_level.h"
 #include "replication/model/history.h"
 #include "replication/model/repository_image.h"
@@ -154,8 +155,8 @@ class SegmentSalvage {
 
 class BackupSender {
  public:
-  BackupSender(std::string_view file_list, bool accepts_damage, Sink& output)
-      : stream_(output), accepts_damage_(accepts_damage) {
+  BackupSender(std::string_view file_list, BackupStreamOptions options, Sink& output)
+      : stream_(output), options_(options) {
     for (const std::string_view line : split_trimmed_lines(file_list)) {
       held_files_.emplace(line, "");
     }
@@ -176,11 +177,15 @@ class BackupSender {
       repositories.push_back(send_state(*cluster.state, pinned.get_repository()));
       repositories.back()["segments"] = std::move(segments);
     }
-    const nlohmann::json manifest = {{"version", wire::kBackupFormatVersion},
-                                     {"history", get_history_id(*cluster.state).to_hex()},
-                                     {"sequence", cluster.state->get_position().sequence},
-                                     {"unix_time", cluster.unix_time},
-                                     {"repositories", std::move(repositories)}};
+    nlohmann::json manifest = {{"version", wire::kBackupFormatVersion},
+                               {"history", get_history_id(*cluster.state).to_hex()},
+                               {"sequence", cluster.state->get_position().sequence},
+                               {"unix_time", cluster.unix_time},
+                               {"repositories", std::move(repositories)}};
+    if (options_.has_cluster_records) {
+      manifest["cluster"] = send_image(*cluster.state, ".records",
+                                       replication::serialize(make_cluster_image(*cluster.state)));
+    }
     stream_.write_file(wire::kBackupManifestName, [&](Sink& output) {
       output.write(manifest.dump(1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n");
     });
@@ -204,7 +209,7 @@ class BackupSender {
         is_replaced = salvage.is_replaced();
         if (const std::optional<Error> problem = salvage.find_problem()) {
           // A client of release 0.2.0 would keep the file, and take it for intact.
-          if (!accepts_damage_ && !is_replaced) {
+          if (!options_.accepts_damage && !is_replaced) {
             throw Error(*problem);
           }
           held->second = problem->what();
@@ -223,16 +228,23 @@ class BackupSender {
 
   // Returns the repository's part of the manifest, without its segments.
   nlohmann::json send_state(const replication::State& state, const Repository& repository) {
-    const Bytes image = replication::wrap_in_envelope(
-        replication::serialize(make_repository_image(state, repository.get_id())),
-        get_format_level(state));
-    const std::string name = encode_hex(compute_sha256(image)) + ".state";
+    return {
+        {"name", get_repository(state, repository.get_id()).name},
+        {"object_format", git::to_string(repository.get_algorithm())},
+        {"state",
+         send_image(state, ".state",
+                    replication::serialize(make_repository_image(state, repository.get_id())))}};
+  }
+
+  // Returns the description of the file, which has `payload` and the format level of `state`.
+  nlohmann::json send_image(const replication::State& state, const char* extension,
+                            ByteView payload) {
+    const Bytes image = replication::wrap_in_envelope(payload, get_format_level(state));
+    const std::string name = encode_hex(compute_sha256(image)) + extension;
     if (held_files_.try_emplace(make_line(name, image.size())).second) {
       stream_.write_file(name, [&](Sink& output) { output.write(image); });
     }
-    return {{"name", get_repository(state, repository.get_id()).name},
-            {"object_format", git::to_string(repository.get_algorithm())},
-            {"state", {{"file", name}, {"size_bytes", image.size()}}}};
+    return {{"file", name}, {"size_bytes", image.size()}};
   }
 
   static std::string make_line(std::string_view name, uint64_t size_bytes) {
@@ -240,7 +252,7 @@ class BackupSender {
   }
 
   wire::BackupStreamWriter stream_;
-  const bool accepts_damage_;
+  const BackupStreamOptions options_;
   // By "NAME SIZE", what is wrong with each file that the caller has. It is empty for an intact
   // one.
   absl::flat_hash_map<std::string, std::string> held_files_;
@@ -249,12 +261,12 @@ class BackupSender {
 }  // namespace
 
 void send_backup_stream(RepositoryRegistry& repositories, std::string_view file_list,
-                        bool accepts_damage, absl::FunctionRef<Sink&()> open_output) {
+                        BackupStreamOptions options, absl::FunctionRef<Sink&()> open_output) {
   std::optional<BackupSender> sender;
   for (int pass = 0; pass < kMaxPassCount; ++pass) {
     const PinnedCluster cluster = pin_cluster(repositories);
     if (!sender) {
-      sender.emplace(file_list, accepts_damage, open_output());
+      sender.emplace(file_list, options, open_output());
     }
     if (sender->try_send_snapshot(cluster)) {
       return;

@@ -1,44 +1,94 @@
 #include <fmt/chrono.h>
 
-#include <ranges>
+#include <algorithm>
 
+#include "cli/weir/admin/backup_checks.h"
 #include "cli/weir/admin/backup_directory.h"
+#include "cli/weir/admin/backup_restore.h"
 #include "cli/weir/admin/subcommands.h"
 #include "cli/weir/admin/table.h"
-#include "platform/threads.h"
 #include "util/text.h"
 #include "wire/backup_stream.h"
 
 namespace weir::cli {
 namespace {
 
-constexpr size_t kMaxParallelUploads = 4;
 constexpr std::chrono::minutes kBackupStallTimeout{10};
 
-struct BackupOptions {
-  std::string directory;
-  std::optional<size_t> kept_count;
-  std::optional<uint64_t> snapshot;
-  std::string repository;
-  std::string new_name;
-  bool allows_damage = false;
+// --keep removes a snapshot only if each file that stays has been checked by a later run. Returns
+// the first such run for every snapshot that this one may remove.
+uint64_t get_min_check_run(const BackupDirectory& directory, std::optional<size_t> kept_count) {
+  const std::vector<uint64_t> snapshots = directory.list_snapshots();
+  return kept_count && snapshots.size() >= *kept_count
+             ? snapshots[snapshots.size() - *kept_count] + 1
+             : 0;
+}
+
+struct IntactFiles {
+  std::string lines;  // "NAME SIZE" for each.
+  uint64_t checked_bytes = 0;
 };
 
-// Returns a line "NAME SIZE" for each file that has just been read and is intact.
-std::string list_intact_files(const BackupDirectory& directory, Console& console) {
+// Reads the files that `checks` selects, and takes the others for intact.
+IntactFiles list_intact_files(const BackupDirectory& directory, BackupChecks& checks,
+                              std::optional<size_t> kept_count, Console& console) {
+  const uint64_t run = directory.get_next_snapshot();
   const std::vector<std::string> names = directory.list_file_names();
-  const FileProblems problems = directory.check_files(names);
-  std::string lines;
-  for (const std::string& name : names) {
+  const std::vector<std::string> selected_names =
+      checks.select_files(names, run, get_min_check_run(directory, kept_count));
+  const FileProblems problems = directory.check_files(selected_names);
+  IntactFiles files;
+  for (const std::string& name : selected_names) {
     if (const auto problem = problems.find(name); problem != problems.end()) {
       console.get_progress().warn(escape_text(
           fmt::format("backup file {} is damaged, and is copied again if the cluster has it: {}",
                       name, problem->second)));
     } else {
-      lines += fmt::format("{} {}\n", name, directory.get_file_size(name));
+      checks.record_intact_file(name, run);
+      files.checked_bytes += directory.get_file_size(name);
     }
   }
-  return lines;
+  checks.save();
+  for (const std::string& name : names) {
+    if (!problems.contains(name)) {
+      files.lines += fmt::format("{} {}\n", name, directory.get_file_size(name));
+    }
+  }
+  return files;
+}
+
+// A copied file counts as checked, unless the cluster could not supply all of it. The cluster does
+// not say that of a file which is not in the manifest.
+void record_copied_files(BackupChecks& checks, std::span<const std::string> names,
+                         const nlohmann::json& manifest, uint64_t run) {
+  std::set<std::string> whole_names = list_snapshot_file_names(manifest);
+  for (const nlohmann::json& repository : manifest.at("repositories")) {
+    for (const nlohmann::json& segment : repository.at("segments")) {
+      if (segment.contains("problem")) {
+        whole_names.erase(segment.at("file").get<std::string>());
+      }
+    }
+  }
+  for (const std::string& name : names) {
+    if (whole_names.contains(name)) {
+      checks.record_intact_file(name, run);
+    }
+  }
+  checks.save();
+}
+
+// Makes the next run read these files, and so repair them. The backup may be read-only.
+void forget_checks(const Path& backup_directory, const FileProblems& problems, Console& console) {
+  try {
+    BackupChecks checks(backup_directory);
+    for (const auto& [name, problem] : problems) {
+      checks.forget_file(name);
+    }
+    checks.save();
+  } catch (const Error& error) {
+    console.get_progress().warn(escape_text(fmt::format(
+        "delete checked-files.json, so that the next backup finds the damage: {}", error.what())));
+  }
 }
 
 // Warns of what the snapshot lacks, and returns the names of its incomplete repositories.
@@ -108,25 +158,31 @@ void prune_snapshots(const BackupDirectory& directory, Console& console, size_t 
 }
 
 void create_backup(AdminClient& client, Console& console, const BackupOptions& options) {
-  net::ClientRequest request =
-      client.make_request("POST", fmt::format("backup?{}=1", wire::kAllowDamageParameter));
+  net::ClientRequest request = client.make_request(
+      "POST",
+      fmt::format("backup?{}=1&{}=1", wire::kAllowDamageParameter, wire::kClusterRecordsParameter));
   const BackupDirectory directory = BackupDirectory::open_for_writing(options.directory);
-  const std::string file_list = list_intact_files(directory, console);
-  request.body = file_list;
+  BackupChecks checks(options.directory);
+  const IntactFiles intact_files =
+      list_intact_files(directory, checks, options.kept_count, console);
+  request.body = intact_files.lines;
   request.stall_timeout = kBackupStallTimeout;
   const std::unique_ptr<net::ResponseStream> response = client.get_http_client().open(request);
 
   wire::BackupStreamReader stream(*response);
   uint64_t copied_bytes = 0;
+  std::vector<std::string> copied_names;
   for (auto name = stream.read_file_name(); name != wire::kBackupManifestName;
        name = stream.read_file_name()) {
     copied_bytes += directory.add_file(name, [&](Sink& file) { stream.read_file_content(file); });
+    copied_names.push_back(name);
   }
   Bytes manifest_text;
   MemorySink manifest_sink(manifest_text);
   stream.read_file_content(manifest_sink);
   const uint64_t snapshot = directory.add_snapshot(manifest_text);
   const nlohmann::json manifest = directory.read_manifest(snapshot);
+  record_copied_files(checks, copied_names, manifest, snapshot);
   const std::vector<std::string> incomplete_names = report_omissions(manifest, console);
   if (options.kept_count) {
     prune_snapshots(directory, console, *options.kept_count);
@@ -138,7 +194,9 @@ void create_backup(AdminClient& client, Console& console, const BackupOptions& o
   }
   record_backup(client, console, manifest.at("unix_time"));
   console.print_result(
-      {{"snapshot", snapshot}, {"copied_bytes", copied_bytes}},
+      {{"snapshot", snapshot},
+       {"copied_bytes", copied_bytes},
+       {"checked_bytes", intact_files.checked_bytes}},
       fmt::format("Created snapshot {}; copied {}", snapshot, format_byte_count(copied_bytes)));
 }
 
@@ -171,11 +229,15 @@ void verify_backup(AdminClient& /*client*/, Console& console, const BackupOption
             "{} in snapshot {}", quote_text(repository.at("name").get<std::string>()), snapshot));
       }
     }
+    if (manifest.contains("cluster") && problems.contains(manifest["cluster"].at("file"))) {
+      damaged_repositories.push_back(fmt::format("the groups and tokens in snapshot {}", snapshot));
+    }
   }
   for (const auto& [name, problem] : problems) {
     console.get_progress().warn(escape_text(fmt::format("backup file {}: {}", name, problem)));
   }
   if (!problems.empty()) {
+    forget_checks(options.directory, problems, console);
     throw Error(ErrorCode::corruption, "{} of {} files are damaged or absent, which affects {}",
                 problems.size(), names.size(), fmt::join(damaged_repositories, ", "));
   }
@@ -235,167 +297,6 @@ void list_snapshots(AdminClient& /*client*/, Console& console, const BackupOptio
   console.print_result({{"snapshots", snapshots}}, format_table(rows));
 }
 
-// Whether the repository has a rule or a protection that a new one lacks.
-bool has_own_restrictions(AdminClient& client, const std::string& name) {
-  const std::string path = make_repository_path(name);
-  const nlohmann::json rules = client.call("GET", path + "/rules").at("rules");
-  const nlohmann::json patterns = client.call("GET", path + "/protections").at("patterns");
-  return std::ranges::any_of(
-             rules, [](const auto& rule) { return rule.at("kind") != "portable-paths"; }) ||
-         std::ranges::any_of(patterns, [](const auto& pattern) { return pattern != "HEAD"; });
-}
-
-// A repository that exists is used if it is empty, which lets an interrupted restore run again.
-void prepare_repository(AdminClient& client, const std::string& name,
-                        const nlohmann::json& object_format) {
-  try {
-    client.call("POST", "repositories", {{"name", name}, {"object_format", object_format}});
-    return;
-  } catch (const Error& error) {
-    if (error.get_code() != ErrorCode::conflict) {
-      throw;
-    }
-  }
-  const nlohmann::json existing = client.call("GET", make_repository_path(name));
-  if (existing.at("segment_count") != 0) {
-    throw Error(ErrorCode::conflict,
-                "repository {} exists and is not empty; choose others with --repo, or use --as",
-                quote_text(name));
-  }
-  if (existing.at("object_format") != object_format) {
-    throw Error(ErrorCode::conflict,
-                "repository {} has object format {}, and the backup {}; delete it, or use --as",
-                quote_text(name), existing.at("object_format").dump(), object_format.dump());
-  }
-  if (has_own_restrictions(client, name)) {
-    throw Error(ErrorCode::conflict,
-                "repository {} has rules or protected refs that the snapshot's would replace; "
-                "remove them and set them after the restore, or use --as",
-                quote_text(name));
-  }
-}
-
-void upload_file(AdminClient& client, const Path& path, const std::string& target) {
-  File file = File::open(path, OpenMode::read);
-  net::ClientRequest request = client.make_request("PUT", target);
-  request.body_source = &file;
-  try {
-    client.send(request);
-  } catch (const Error& error) {
-    throw Error(error.get_code(), "cannot restore {}: {}", quote_text(path.string()), error.what());
-  }
-}
-
-void restore_repository(AdminClient& client, const BackupDirectory& directory,
-                        const nlohmann::json& repository, const std::string& name,
-                        bool allows_damage) {
-  // An absent file is found before the repository is created.
-  for (const nlohmann::json& file : list_repository_files(repository)) {
-    directory.get_file_path(file);
-  }
-  prepare_repository(client, name, repository.at("object_format"));
-  const std::string prefix = "restores/" + net::encode_url_component(name);
-  const std::string option = allows_damage ? fmt::format("&{}=1", wire::kAllowDamageParameter) : "";
-  const nlohmann::json& segments = repository.at("segments");
-  run_on_threads(segments.size(), kMaxParallelUploads, [&](size_t index) {
-    const Path path = directory.get_file_path(segments[index]);
-    upload_file(client, path,
-                fmt::format("{}/segments/{}?size={}{}", prefix, path.stem().string(),
-                            std::filesystem::file_size(path), option));
-  });
-  upload_file(client, directory.get_file_path(repository.at("state")), prefix + "/state");
-}
-
-std::vector<nlohmann::json> select_repositories(const BackupDirectory& directory, uint64_t snapshot,
-                                                const BackupOptions& options) {
-  std::vector<nlohmann::json> repositories = directory.read_manifest(snapshot).at("repositories");
-  if (!options.repository.empty()) {
-    std::erase_if(repositories,
-                  [&](const auto& item) { return item["name"] != options.repository; });
-    if (repositories.empty()) {
-      throw Error(ErrorCode::not_found, "snapshot {} has no repository {}", snapshot,
-                  quote_text(options.repository));
-    }
-  }
-  if (repositories.empty()) {
-    throw Error(ErrorCode::not_found,
-                "snapshot {} has no repository; choose another with --snapshot", snapshot);
-  }
-  return repositories;
-}
-
-// Returns the newest snapshot with an intact manifest in which repository `name` has segments.
-std::optional<uint64_t> find_snapshot_with_segments(const BackupDirectory& directory,
-                                                    const std::string& name) {
-  std::vector<uint64_t> snapshots = directory.list_snapshots();
-  directory.exclude_damaged_manifests(snapshots);
-  for (const uint64_t snapshot : std::views::reverse(snapshots)) {
-    const nlohmann::json manifest = directory.read_manifest(snapshot);
-    for (const nlohmann::json& repository : manifest.at("repositories")) {
-      if (repository.at("name") == name && has_segments(repository)) {
-        return snapshot;
-      }
-    }
-  }
-  return std::nullopt;
-}
-
-// A backup that runs during a restore saves the empty target. Warns of each of `repositories` that
-// is empty and has segments in another snapshot, or throws not_found if all of them are empty.
-void check_empty_repositories(const BackupDirectory& directory, Console& console, uint64_t snapshot,
-                              const std::vector<nlohmann::json>& repositories) {
-  for (const nlohmann::json& repository : repositories) {
-    const std::string name = repository.at("name");
-    const std::optional<uint64_t> other_snapshot =
-        has_segments(repository) ? std::nullopt : find_snapshot_with_segments(directory, name);
-    if (!other_snapshot) {
-      continue;
-    }
-    const std::string problem =
-        fmt::format("repository {} is empty in snapshot {}, and has data in snapshot {}",
-                    quote_text(name), snapshot, *other_snapshot);
-    if (std::ranges::none_of(repositories, has_segments)) {
-      throw Error(ErrorCode::not_found, "{}; choose one with --snapshot", problem);
-    }
-    console.get_progress().warn(problem + "; restore that with --snapshot and --repo");
-  }
-}
-
-void restore_backup(AdminClient& client, Console& console, const BackupOptions& options) {
-  const BackupDirectory directory = BackupDirectory::open_for_reading(options.directory);
-  const std::vector<uint64_t> snapshots = directory.list_snapshots();
-  const uint64_t snapshot = options.snapshot.value_or(snapshots.empty() ? 1 : snapshots.back());
-  const std::vector<nlohmann::json> repositories =
-      select_repositories(directory, snapshot, options);
-  if (!options.snapshot) {
-    check_empty_repositories(directory, console, snapshot, repositories);
-  }
-  std::vector<std::string> names;
-  std::vector<std::string> failures;
-  for (const nlohmann::json& repository : repositories) {
-    const std::string name =
-        options.new_name.empty() ? repository.at("name").get<std::string>() : options.new_name;
-    try {
-      restore_repository(client, directory, repository, name, options.allows_damage);
-      names.push_back(name);
-    } catch (const Error& error) {
-      if (error.get_code() != ErrorCode::corruption) {
-        throw;
-      }
-      failures.push_back(fmt::format("repository {}: {}", quote_text(name), error.what()));
-    }
-  }
-  if (!failures.empty()) {
-    throw Error(ErrorCode::corruption,
-                "restored {} repositories, but snapshot {} is damaged: {}; choose another "
-                "--snapshot, or use --allow-damage",
-                names.size(), snapshot, fmt::join(failures, "; "));
-  }
-  console.print_result(
-      {{"snapshot", snapshot}, {"repositories", names}},
-      escape_text(fmt::format("Restored from snapshot {}: {}", snapshot, fmt::join(names, ", "))));
-}
-
 }  // namespace
 
 void add_backup_subcommand(CLI::App& admin, const AdminClientPointer& client, Console& console) {
@@ -421,6 +322,14 @@ void add_backup_subcommand(CLI::App& admin, const AdminClientPointer& client, Co
   CLI::Option* repository =
       restore->add_option("--repo", options->repository, "Restore only this repository");
   restore->add_option("--as", options->new_name, "Give it another name")->needs(repository);
+  restore
+      ->add_flag("--tokens", options->restores_tokens,
+                 "Also restore the tokens, which revives those that were revoked since")
+      ->excludes(repository);
+  restore
+      ->add_flag("--records-only", options->skips_repositories,
+                 "Restore the groups, sites and users, and no repository")
+      ->excludes(repository);
   restore->add_flag("--allow-damage", options->allows_damage,
                     "Restore the intact objects of damaged files, into a cluster of one voter");
 }

@@ -73,7 +73,7 @@ enum class Completeness : uint8_t { lacks_files, lacks_entries, complete };
 // Finds what a restore would get from the files as they are now. It reads each file at most once.
 class CompletenessCheck {
  public:
-  // The run that wrote `new_manifest` has checked or copied each of its files that has no problem.
+  // Each file of `new_manifest` that has no problem has been checked (prune_snapshots()).
   CompletenessCheck(Path files_directory, const nlohmann::json& new_manifest)
       : files_directory_(std::move(files_directory)) {
     for (const nlohmann::json& repository : new_manifest.at("repositories")) {
@@ -203,6 +203,11 @@ std::vector<uint64_t> BackupDirectory::list_snapshots() const {
   return snapshots;
 }
 
+uint64_t BackupDirectory::get_next_snapshot() const {
+  const std::vector<uint64_t> snapshots = list_snapshots();
+  return snapshots.empty() ? 1 : snapshots.back() + 1;
+}
+
 nlohmann::json BackupDirectory::read_manifest(uint64_t snapshot) const {
   const Path path = get_manifest_path(snapshot);
   const std::optional<Bytes> text = read_file_if_exists(path);
@@ -295,9 +300,11 @@ uint64_t BackupDirectory::add_snapshot(std::string_view manifest_text) const {
       }
     }
   }
+  if (manifest.contains("cluster")) {
+    get_file_path(manifest["cluster"]);
+  }
   sync_directory(files_directory_);
-  const std::vector<uint64_t> snapshots = list_snapshots();
-  const uint64_t snapshot = snapshots.empty() ? 1 : snapshots.back() + 1;
+  const uint64_t snapshot = get_next_snapshot();
   manifest["sha256"] = compute_manifest_checksum(manifest);
   write_file_atomically(get_manifest_path(snapshot), manifest.dump(1) + "\n");
   return snapshot;
@@ -382,6 +389,9 @@ std::set<std::string> list_snapshot_file_names(const nlohmann::json& manifest) {
     for (const nlohmann::json& file : list_repository_files(repository)) {
       wire::check_backup_file_name(*names.insert(file.at("file")).first);
     }
+  }
+  if (manifest.contains("cluster")) {
+    wire::check_backup_file_name(*names.insert(manifest["cluster"].at("file")).first);
   }
   return names;
 }

@@ -32,6 +32,7 @@ class BackupDirectory {
 
   // In ascending order, which is the order of creation.
   std::vector<uint64_t> list_snapshots() const;
+  uint64_t get_next_snapshot() const;
   // Throws not_found, or corruption for a damaged manifest.
   nlohmann::json read_manifest(uint64_t snapshot) const;
   // Removes from `snapshots` those whose manifest is damaged, and returns what is wrong with each.
@@ -54,8 +55,9 @@ class BackupDirectory {
   // Removes all but the newest `kept_count` snapshots, and the files that no remaining one names.
   // For each repository it also keeps the newest complete snapshot, the newest restorable one, and
   // those after the former that may hold what the newest snapshot lacks. Only the newest snapshot's
-  // repositories count, and that snapshot must have just been added. An older one counts as
-  // complete or restorable only once its files have been read. Throws corruption, and removes
+  // repositories count, and that snapshot must have just been added. Each of its files must have
+  // been checked or copied since the newest of the removed snapshots was added. An older one counts
+  // as complete or restorable only once its files have been read. Throws corruption, and removes
   // nothing, if a manifest is damaged. A repository that is empty in the newest snapshot, as during
   // its restore, also keeps the newest snapshot in which it has segments.
   //
