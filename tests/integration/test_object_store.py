@@ -410,8 +410,10 @@ def test_a_large_segment_is_uploaded_in_parts_and_a_failure_leaves_none(start_pr
     project.clone_and_check()
 
 
-def test_a_failed_part_is_sent_again_alone(start_project):
+@pytest.mark.parametrize("is_timeout", [False, True])
+def test_a_failed_part_is_sent_again_alone(start_project, is_timeout):
     project = start_project(voters=1, settings=["object_store.part_size=5MiB"])
+    project.proxy.times_out_writes = is_timeout
     project.run_admin("object-store", "enable", "--redundant")
     write_count = project.proxy.write_count
     project.proxy.failing_write_numbers = [write_count + number for number in (2, 4, 5)]

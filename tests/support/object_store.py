@@ -115,6 +115,7 @@ class StoreProxy:
         self.max_read_bytes = sys.maxsize  # From this value of `read_bytes` on, it is down.
         self.revoked_access_keys: set[str] = set()
         self.failing_write_numbers: Container[int] = ()  # Values of `write_count`.
+        self.times_out_writes = False  # Those then get 400 RequestTimeout.
         self.refuses_deletions = False
         self.delay_seconds = 0.0
         self.damages_reads = False
@@ -157,6 +158,8 @@ class StoreProxy:
         self.write_count += is_write
         is_refused = request.command == "DELETE" and self.refuses_deletions
         is_refused |= is_write and self.write_count in self.failing_write_numbers
+        if is_write and is_refused and self.times_out_writes:
+            return http.client.BAD_REQUEST, "", _ERROR_BODY.format("RequestTimeout").encode()
         if self.is_down or is_refused or self.read_bytes >= self.max_read_bytes:
             return http.client.SERVICE_UNAVAILABLE, "", _ERROR_BODY.format("SlowDown").encode()
         if is_write:

@@ -366,7 +366,7 @@ S3Bucket::Attempt S3Bucket::send_once(net::ClientRequest request) {
     attempt.error_code = read_xml(*response).get("Error.Code", "");
     attempt.cause = fmt::format("status {} {}", status, escape_text(attempt.error_code));
     attempt.is_transient =
-        is_transient_status(status) ||
+        is_transient_status(status) || attempt.error_code == "RequestTimeout" ||
         (attempt.error_code == "RequestTimeTooSkewed" && adopt_clock(response->get_headers()));
   } catch (const Error& error) {
     attempt = {.cause = error.what(), .is_transient = true};
