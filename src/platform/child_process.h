@@ -62,7 +62,8 @@ struct ProcessResult {
   Bytes output;
 };
 
-// Runs a program to its end, with `input` as its standard input, and collects its standard output.
+// Runs a program to its end, with `input` as its standard input, and collects its standard output
+// unless `options` redirects that.
 ProcessResult run_process(ProcessOptions options, ByteView input = {});
 
 }  // namespace weir

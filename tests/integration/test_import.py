@@ -1,12 +1,20 @@
-"""scripts/import-repository."""
+"""`weir admin import` and scripts/import-repository."""
 
+import json
+import random
 import re
+import resource
 
-from support import run_command
+from support import run_command, run_weir
 from support.programs import PROJECT_ROOT
 from support.random_history import generate_history
 
 SCRIPT = PROJECT_ROOT / "scripts" / "import-repository"
+
+
+def run_import(cluster, source, name, *options, check=True):
+    arguments = ["--url", cluster.nodes[0].url, "--json", "import", *options, source.path, name]
+    return run_weir("admin", *arguments, check=check)
 
 
 def test_an_interrupted_import_continues_and_ends_with_the_refs_of_the_source(
@@ -18,9 +26,10 @@ def test_an_interrupted_import_continues_and_ends_with_the_refs_of_the_source(
     assert len(chain) >= 8
     source.run("push", "-q", url, f"{chain[3]}:refs/import/progress")
 
-    result = run_command([SCRIPT, source.path, url, "2"])
+    run_command([SCRIPT, source.path, url, "2"])
 
-    steps = re.findall(r"(\w{40}) -> refs/import/step-", result.stderr)
+    changes = run_weir("admin", "--url", cluster.nodes[0].url, "--json", "ref", "log", repository)
+    steps = re.findall(r"refs/import/step-(\w{40})", changes.stdout)
     assert steps
     assert not set(steps) & set(source.get_output("rev-list", chain[3]).split())
     assert git.list_remote_refs(url) == history.refs
@@ -40,3 +49,75 @@ def test_steps_cover_branches_that_head_does_not_reach(git, start_cluster, tmp_p
     run_command([SCRIPT, source.path, url, "4"])
 
     assert git.list_remote_refs(url) == git.list_remote_refs(str(source.path))
+
+
+def test_large_files_go_to_several_voters_and_are_not_sent_again(git, start_cluster, tmp_path):
+    cluster = start_cluster(settings=["push.max_objects=60"])
+    name = cluster.create_repository()
+    source = git.init(tmp_path / "source")
+    source.run("config", "core.compression", "0")
+    source.commit_files({f"{i}.psd": random.Random(i).randbytes(4 << 20) for i in range(24)})
+    for index in range(30):
+        source.commit_files({"file": str(index)})
+
+    # The large files arrive, and then the history has too many objects for one push.
+    assert run_import(cluster, source, name, check=False).returncode != 0
+    assert sum(node.get_metric("weir_pushes_total") > 0 for node in cluster.voters) > 1
+    result = json.loads(run_import(cluster, source, name, "--commits-per-step", "10").stdout)
+
+    assert result["changed_refs"] == 1 and result["sent_bytes"] < 1 << 20
+    url = cluster.get_url(name)
+    assert git.list_remote_refs(url) == git.list_remote_refs(str(source.path))
+    git.clone(url, tmp_path / "clone", "--mirror").run("fsck", "--full")
+
+
+def test_only_a_mirror_import_rewinds_and_deletes_refs(git, cluster, repository, tmp_path):
+    source, url = git.init(tmp_path / "source"), cluster.get_url(repository)
+    first = source.commit_files({"file": "first"})
+    second = source.commit_files({"file": "second"})
+    for name in ("refs/heads/rewound", "refs/heads/deleted"):
+        source.run("update-ref", name, second)
+    source.run("tag", "moved", first)
+    run_import(cluster, source, repository)
+    expected = git.list_remote_refs(url)
+    expected["refs/heads/main"] = source.commit_files({"file": "third"})
+    source.run("update-ref", "refs/heads/rewound", first)
+    source.run("branch", "-m", "deleted", "deleted/child")
+    source.run("tag", "-f", "moved", second)
+
+    result = run_import(cluster, source, repository, check=False)
+
+    assert result.returncode != 0 and "3 refs were not imported" in result.stdout + result.stderr
+    assert git.list_remote_refs(url) == expected
+    run_import(cluster, source, repository, "--mirror")
+    assert git.list_remote_refs(url) == git.list_remote_refs(str(source.path))
+
+
+def test_a_bare_mirror_is_imported_under_explicit_bare_repositories(
+    git, cluster, repository, tmp_path
+):
+    history = generate_history(git.init(tmp_path / "source", bare=True), seed=3)
+    url = cluster.get_url(repository)
+    settings = {"GIT_CONFIG_PARAMETERS": "'safe.bareRepository=explicit'"}
+
+    run_command([SCRIPT, history.repository.path, url], env=settings)
+
+    assert git.list_remote_refs(url) == history.refs
+
+
+def test_the_cpu_time_is_linear_in_the_refs(git, cluster, tmp_path):
+    def get_cpu_seconds():
+        usage = resource.getrusage(resource.RUSAGE_CHILDREN)
+        return usage.ru_utime + usage.ru_stime
+
+    def measure_import(tag_count):
+        source = git.init(tmp_path / str(tag_count), bare=True)
+        commit = "commit refs/heads/main\nmark :{0}\ncommitter t <t@example.invalid> {0} +0000\n"
+        commit += "data 0\nreset refs/tags/build/{0}\nfrom :{0}\n"
+        stream = "".join(commit.format(index + 1) for index in range(tag_count))
+        source.run("fast-import", "--quiet", stdin=stream.encode())
+        name, start_seconds = cluster.create_repository(), get_cpu_seconds()
+        assert json.loads(run_import(cluster, source, name).stdout)["changed_refs"] == tag_count + 1
+        return get_cpu_seconds() - start_seconds
+
+    assert measure_import(4000) < 8 * measure_import(1000)

@@ -36,7 +36,6 @@ class Migration:
         author.run("push", "--set-upstream", "origin", "main", env=self.env)
 
     def run_script(self, script, directory="."):
-        script = script.replace("weir-import-repository", "scripts/import-repository")
         script = re.sub(r"https://old.example.com/\S+", self.old_url, script)
         script = re.sub(r"https://weir.example.com:7443/\S+", self.url, script)
         script = script.replace("scripts/", f"{PROJECT_ROOT}/scripts/")

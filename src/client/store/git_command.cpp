@@ -40,6 +40,8 @@ GitResult try_run_git(const Path& directory, const GitCommand& command) {
       .arguments = {"git"},
       .added_environment = command.added_environment,
       .directory = directory,
+      .output_descriptor =
+          command.output_file != nullptr ? command.output_file->get_descriptor() : -1,
       .error_descriptor = command.shows_errors ? -1 : error_file.get_descriptor()};
   std::ranges::copy(command.arguments, std::back_inserter(options.arguments));
   try {

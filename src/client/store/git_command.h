@@ -12,6 +12,8 @@ struct GitCommand {
   std::vector<std::string> added_environment;  // As in ProcessOptions.
   // If set, Git's standard error goes to the user, and not into GitResult::error_output.
   bool shows_errors = false;
+  // If set, Git writes its standard output there, and not into GitResult::output.
+  const File* output_file = nullptr;
 };
 
 struct GitResult {

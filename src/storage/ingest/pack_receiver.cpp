@@ -29,7 +29,7 @@ void check_object_memory(uint64_t object_count) {
   if (const uint64_t limit_bytes = read_memory_limit_bytes() / 2; needed_bytes > limit_bytes) {
     throw Error(ErrorCode::limit_exceeded,
                 "the {} objects of the push need {} of memory, and this node allows {}; push the "
-                "history in steps, or use weir-import-repository",
+                "history in steps, or use 'weir admin import'",
                 object_count, format_byte_count(needed_bytes), format_byte_count(limit_bytes));
   }
 }

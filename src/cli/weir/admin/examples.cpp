@@ -23,6 +23,7 @@ constexpr std::array kExamples = std::to_array<std::string_view>({
     "site list",
     "site set farm --network 10.1.0.0/16 10.2.0.0/16",
     "site remove farm",
+    "import game.git game",
     "member list",
     "member add https://voter4.example.com:7443",
     "member remove edge2",

@@ -26,6 +26,7 @@ auto make_action_adder(CLI::App& parent, const AdminClientPointer& client, Conso
 void add_backup_subcommand(CLI::App& admin, const AdminClientPointer& client, Console& console);
 void add_gc_subcommand(CLI::App& admin, const AdminClientPointer& client, Console& console);
 void add_group_subcommand(CLI::App& admin, const AdminClientPointer& client, Console& console);
+void add_import_subcommand(CLI::App& admin, const AdminClientPointer& client, Console& console);
 void add_pin_subcommand(CLI::App& admin, const AdminClientPointer& client, Console& console);
 void add_rule_subcommand(CLI::App& admin, const AdminClientPointer& client, Console& console);
 void add_ref_subcommand(CLI::App& admin, const AdminClientPointer& client, Console& console);

@@ -11,6 +11,7 @@ void add_admin_command(CLI::App& app, Console& console) {
       ->envname("WEIR_URL");
   admin->require_subcommand(1);
   add_repo_subcommand(*admin, client, console);
+  add_import_subcommand(*admin, client, console);
   add_ref_subcommand(*admin, client, console);
   add_rule_subcommand(*admin, client, console);
   add_group_subcommand(*admin, client, console);
