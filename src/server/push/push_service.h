@@ -5,10 +5,10 @@
 #include "replication/model/update_refs.h"
 #include "server/checks/push_options.h"
 #include "server/durability/segment_replicator.h"
-#include "server/push/branch_holds.h"
 #include "server/push/push_outcome.h"
 #include "server/repository/disk_space.h"
 #include "server/repository/repository.h"
+#include "server/submit/branch_holds.h"
 #include "storage/ingest/ingested_pack.h"
 
 namespace weir::server {

@@ -15,7 +15,7 @@ namespace weir::server {
 // repeat work. Thread-safe.
 class SubmitQueue {
  public:
-  // Sets a hold (push/branch_holds.h) on every voter that answers.
+  // Sets a hold (branch_holds.h) on every voter that answers.
   using HoldSetter = std::function<void(const proto::BranchHold&)>;
 
   // The references must outlive the queue.

@@ -2,9 +2,9 @@
 
 #include "server/http/router.h"
 #include "server/peer/peer_client.h"
-#include "server/push/branch_holds.h"
 #include "server/repository/disk_space.h"
 #include "server/repository/registry.h"
+#include "server/submit/branch_holds.h"
 #include "server/submit/submit_queue.h"
 
 namespace weir::server {

@@ -1,4 +1,4 @@
-#include "server/push/branch_holds.h"
+#include "server/submit/branch_holds.h"
 
 #include <gtest/gtest.h>
 
