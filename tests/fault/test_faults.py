@@ -18,6 +18,7 @@ FAULT_GROUPS = {
     "disks": ["empty-disk", "old-disk-majority", "empty-disk-majority", "flipped-bits"],
     "long-operations": ["slow-push", "slow-restore", "client-power-loss"],
     "expiry": ["revocation-in-partition", "pinned-deletion"],
+    "resumption": ["cluster-power-loss-and-resume"],
     "history": ["recovery", "cloned-cluster"],
     "store": ["store-down", "store-wrong-reads", "store-wrong-writes", "store-off-and-on"],
     "store-stalls": ["store-hung", "store-cuts"],

@@ -60,6 +60,7 @@ FAULTS: dict[str, Fault] = {
     "leader-power-loss": process_faults.cut_leader_power,
     "cluster-power-loss": process_faults.cut_cluster_power,
     "cluster-power-and-disk-loss": process_faults.cut_cluster_power_and_lose_disk,
+    "cluster-power-loss-and-resume": process_faults.cut_cluster_power_and_resume,
     "client-power-loss": client_faults.cut_client_power,
     "full-host-store": client_faults.fill_host_stores,
     "kill-majority": process_faults.kill_majority,

@@ -11,9 +11,11 @@ from support.programs import find_program, run_command
 from support.voters import copy_data_directory
 
 
-def _run_recover(voter: Machine, is_confirmed: bool) -> subprocess.CompletedProcess:
+def _run_recover(
+    voter: Machine, is_confirmed: bool, kind: str = "--replace"
+) -> subprocess.CompletedProcess:
     command = ["nsenter", f"--net={voter.host.namespace_file}", str(find_program("weir-server"))]
-    command += ["recover", "--config", str(voter.config), "--replace"]
+    command += ["recover", "--config", str(voter.config), kind]
     command += ["--accept-data-loss"] * is_confirmed
     return run_command(command, check=is_confirmed)
 
@@ -64,7 +66,7 @@ def clone_cluster(injector: FaultInjector) -> None:
         clone.host.drop_packets_to(machine.host)
     clone.disk.format()
     copy_data_directory(source, clone.data_dir)
-    _run_recover(clone, is_confirmed=True)
+    _run_recover(clone, is_confirmed=True, kind="--clone")
     clone.start()
     cluster.wait_until(clone.is_listening, "the clone listens")
     for verb in ("delete", "erase"):

@@ -7,6 +7,7 @@ from typing import Callable, Optional
 
 from fault.injector.injector import Fault, FaultInjector
 from fault.injector.machine import Machine
+from support.programs import find_program, run_command
 
 _LEADER_PAUSE_COUNT = 6
 _LEADER_PAUSE_SECONDS = (0.3, 1.8)  # An election takes 0.5 to 1 s.
@@ -85,6 +86,30 @@ def cut_cluster_power(injector: FaultInjector, erased: Optional[Machine] = None)
 def cut_cluster_power_and_lose_disk(injector: FaultInjector) -> None:
     """Only what a majority had synced survives both."""
     cut_cluster_power(injector, erased=injector.choose_voter())
+
+
+def cut_cluster_power_and_resume(injector: FaultInjector) -> None:
+    """A bare majority returns, and must serve after `weir-server resume` on each of its voters."""
+    cluster = injector.cluster
+    injector.mark_outage()
+    machines = list(cluster.machines)
+    survivors = injector.random.sample(cluster.voters, len(cluster.voters) // 2 + 1)
+    dead_voters = [voter for voter in cluster.voters if voter not in survivors]
+    for machine in machines:
+        machine.pause()
+    for machine in machines:
+        machine.cut_power()
+    for machine in machines:
+        if machine not in dead_voters:
+            boot_machine(machine)
+    injector.hold_without_quorum()
+    for voter in survivors:
+        command = ["nsenter", f"--net={voter.host.namespace_file}", find_program("weir-server")]
+        run_command([*map(str, command), "resume", "--config", voter.config])
+    injector.wait_for_push()
+    injector.hold()
+    for voter in dead_voters:
+        boot_machine(voter)
 
 
 def kill_majority(injector: FaultInjector) -> None:
