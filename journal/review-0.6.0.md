@@ -19,7 +19,7 @@ The seven new fuzz targets and `delta` ran for 60 s each.
 | Find | State |
 |---|---|
 | A misplaced `=` in a token or a provider's key aborted the process inside cjose. By reading, one request with no token could end any node that has an issuer | Fixed |
-| TSan: in `SegmentSimulation`, parallel downloads race on the test's scheduler, so a seed may not reproduce | Open |
+| TSan: in `SegmentSimulation`, parallel downloads race on the test's scheduler, so a seed may not reproduce | Fixed: `run_on_threads` is serial on the simulation's threads. TSan was not run again |
 | TSan: five reports of `OPENSSL_sk_dup` against `OPENSSL_sk_free` below libcurl, probably from reference counts that are not instrumented | Not verified |
 | `HttpClientTest.RefusalEndsAnEndlessUpload` timed out once under ASan on an overloaded machine, and passed 20 repetitions | Cause unknown |
 

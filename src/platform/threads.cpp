@@ -8,6 +8,19 @@
 #include <utility>
 
 namespace weir {
+namespace {
+
+thread_local int serial_scope_count = 0;
+
+}  // namespace
+
+SerialTaskScope::SerialTaskScope() {
+  ++serial_scope_count;
+}
+
+SerialTaskScope::~SerialTaskScope() {
+  --serial_scope_count;
+}
 
 void run_on_threads(size_t task_count, size_t thread_count, absl::FunctionRef<void(size_t)> task) {
   std::atomic<size_t> next_index = 0;
@@ -26,7 +39,7 @@ void run_on_threads(size_t task_count, size_t thread_count, absl::FunctionRef<vo
   };
   {
     std::list<WorkerThread> threads;
-    while (threads.size() + 1 < std::min(task_count, thread_count)) {
+    while (serial_scope_count == 0 && threads.size() + 1 < std::min(task_count, thread_count)) {
       threads.emplace_back(run_tasks);
     }
     run_tasks();

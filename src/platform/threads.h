@@ -26,6 +26,15 @@ void set_thread_name(const std::string& name);
 // first exception is rethrown once the running tasks have returned.
 void run_on_threads(size_t task_count, size_t thread_count, absl::FunctionRef<void(size_t)> task);
 
+// While one exists, run_on_threads() on the thread that constructed it starts no other thread. A
+// seeded simulation needs that for a reproducible order.
+class SerialTaskScope {
+ public:
+  SerialTaskScope();
+  SerialTaskScope(SerialTaskScope&&) = delete;
+  ~SerialTaskScope();
+};
+
 // Returns how many threads suit `item_count` items: one for each `items_per_thread`, at least one,
 // and at most one for each core. A short phase of a short process passes this to run_on_threads():
 // oneTBB would start a worker for every core, and idle workers spin (journal/storm.md).

@@ -30,6 +30,7 @@ void Scheduler::start_task(const void* owner, std::function<void()> body) {
   task.owner = owner;
   task.thread = std::jthread([this, &task, body = std::move(body)]() mutable {
     current_task_ = &task;
+    const SerialTaskScope serial_scope;
     task.resumed.wait();
     try {
       std::exchange(body, nullptr)();

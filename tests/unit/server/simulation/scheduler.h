@@ -6,6 +6,8 @@
 #include <random>
 #include <thread>
 
+#include "platform/threads.h"
+
 namespace weir::server::simulation {
 
 // A broken promise. It is no Error, so the code under test does not handle it.
@@ -65,6 +67,7 @@ class Scheduler {
   void resume(std::list<Task>::iterator task);
 
   static thread_local Task* current_task_;
+  const SerialTaskScope serial_scope_;  // For the owner's thread.
   std::mt19937_64 random_;
   uint64_t step_number_ = 0;
   uint64_t long_pause_percent_ = 0;
