@@ -102,9 +102,8 @@ def test_an_expired_object_stays_expired_after_an_import_of_orphans(start_cluste
     voter.stop()
     for path in sorted(voter.list_segment_files(), key=lambda path: path.parent != directory):
         path.unlink() if path.parent == directory else shutil.copy(path, directory)
-    run_command(
-        [find_program("weir-server"), "recover", "--config", voter.config, "--accept-data-loss", "--replace"]
-    )
+    command = [find_program("weir-server"), "recover", "--config", voter.config]
+    run_command([*command, "--accept-data-loss", "--replace"])
 
     voter.start(wait=False)
     wait_for_log_line(voter, "lost segments of repository")

@@ -4,7 +4,6 @@ import random
 import shutil
 import socket
 import subprocess
-import time
 
 import pytest
 from support import run_weir, wait_until

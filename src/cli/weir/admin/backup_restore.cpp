@@ -56,12 +56,12 @@ void prepare_repository(AdminClient& client, const std::string& name,
   }
 }
 
-net::ClientResponse upload_file(AdminClient& client, const Path& path, const std::string& target) {
+void upload_file(AdminClient& client, const Path& path, const std::string& target) {
   File file = File::open(path, OpenMode::read);
   net::ClientRequest request = client.make_request("PUT", target);
   request.body_source = &file;
   try {
-    return client.send(request);
+    client.send(request);
   } catch (const Error& error) {
     throw Error(error.get_code(), "cannot restore {}: {}", quote_text(path.string()), error.what());
   }
@@ -178,7 +178,11 @@ std::vector<std::string> restore_repositories(AdminClient& client, Console& cons
 // Returns the node's counts of the restored records.
 nlohmann::json restore_cluster_records(AdminClient& client, const Path& path, bool has_tokens) {
   const std::string query = has_tokens ? fmt::format("?{}=1", wire::kTokensParameter) : "";
-  return parse_json(upload_file(client, path, "restored-records" + query).body);
+  // It may be the first request, which is sent again with the credentials.
+  const Bytes body = read_file(path);
+  net::ClientRequest request = client.make_request("PUT", "restored-records" + query);
+  request.body = body;
+  return parse_json(client.send(request).body);
 }
 
 }  // namespace
