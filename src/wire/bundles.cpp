@@ -25,7 +25,6 @@ Bytes BundleRequest::encode() const {
   message.set_base_commit(Bytes(get_optional_bytes(base_commit)));
   message.set_target_commit(Bytes(get_optional_bytes(target_commit)));
   message.set_max_blob_count(max_blob_count);
-  message.set_min_digest_count(min_digest_count);
   message.set_max_inlined_bytes(max_inlined_bytes);
   message.set_selects_trees(selects_trees);
   return message.SerializeAsString();
@@ -39,7 +38,6 @@ BundleRequest BundleRequest::decode(ByteView message) {
           .base_commit = parse_optional_id(fields.base_commit(), algorithm),
           .target_commit = parse_optional_id(fields.target_commit(), algorithm),
           .max_blob_count = fields.max_blob_count(),
-          .min_digest_count = fields.min_digest_count(),
           .max_inlined_bytes = fields.max_inlined_bytes(),
           .selects_trees = fields.selects_trees()};
 }
@@ -67,7 +65,6 @@ Bytes BundlePlan::encode() const {
     fields.set_key(piece.key);
     fields.set_blob_count(piece.blob_count);
     fields.set_content_bytes(piece.content_bytes);
-    fields.set_digest(piece.digest);
     fields.set_inlined(piece.inlined);
     fields.set_tree_count(piece.tree_count);
     fields.set_edit_bytes(piece.edit_bytes);
@@ -90,7 +87,6 @@ BundlePlan BundlePlan::decode(ByteView message) {
       plan.pieces.push_back({.key = piece.key(),
                              .blob_count = piece.blob_count(),
                              .content_bytes = piece.content_bytes(),
-                             .digest = piece.digest(),
                              .inlined = piece.inlined(),
                              .tree_count = piece.tree_count(),
                              .edit_bytes = piece.edit_bytes(),

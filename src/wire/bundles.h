@@ -25,9 +25,6 @@ struct BundleRequest {
   std::optional<git::ObjectId> target_commit;
   // The plan also has that single bundle if the shared ones hold more blobs than this.
   uint64_t max_blob_count = 0;
-  // The node first gets those of this many leading pieces that it lacks, so that they have digests.
-  // It gets only a few for one request, so a client that needs more asks again.
-  uint64_t min_digest_count = 0;
   // The plan may hold its smallest pieces, up to this size in all, which saves their requests.
   uint64_t max_inlined_bytes = 0;
   // The plan has the trees that a sparse index of the cone reads or names, in place of blobs.
@@ -42,12 +39,9 @@ struct BundlePiece {
   Bytes key;  // Opaque to clients. Any node rebuilds the piece from it.
   uint64_t blob_count = 0;
   uint64_t content_bytes = 0;  // The sum of the sizes of the blobs or trees.
-  // The SHA-256 of the piece, which authenticates a copy from any source. It is empty if the node
-  // does not have the piece yet.
-  Bytes digest;
-  Bytes inlined;            // The piece itself, or empty.
-  uint64_t tree_count = 0;  // A piece has either blobs or trees.
-  uint64_t edit_bytes = 0;  // The size of the trees' edits before compression.
+  Bytes inlined;               // The piece itself, or empty.
+  uint64_t tree_count = 0;     // A piece has either blobs or trees.
+  uint64_t edit_bytes = 0;     // At least the size of the trees' edits before compression.
   // Of its bundle in the plan. The bases of a piece are never in the same bundle.
   uint64_t bundle_index = 0;
 

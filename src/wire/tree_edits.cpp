@@ -197,9 +197,13 @@ Bytes encode_tree_ids(const git::ObjectId& base_id, const git::ObjectId& id) {
 }
 
 void append_nested_edits(Bytes& message, const TreeEdits& edits,
-                         absl::FunctionRef<void(size_t)> append_subtree) {
+                         absl::FunctionRef<void(size_t)> append_subtree,
+                         absl::FunctionRef<bool(size_t)> is_nested) {
   size_t offset = 0;
   for (size_t index = 0; index < edits.subtrees.size(); ++index) {
+    if (!is_nested(index)) {
+      continue;
+    }
     const TreeEdits::Subtree& subtree = edits.subtrees[index];
     message.append(edits.bytes, offset, subtree.id_offset - offset);
     // The operation is in a varint's first byte, and its nesting form has the next value.

@@ -47,10 +47,11 @@ Bytes encode_tree_edits_header(git::HashAlgorithm algorithm);
 // `base_id` is zero for a new directory.
 Bytes encode_tree_ids(const git::ObjectId& base_id, const git::ObjectId& id);
 
-// Appends `edits` with all its subtrees nested. `append_subtree` appends the edits of the subtree
-// with an index.
-void append_nested_edits(Bytes& message, const TreeEdits& edits,
-                         absl::FunctionRef<void(size_t)> append_subtree);
+// Appends `edits`, with those subtrees nested whose index `is_nested` accepts. `append_subtree`
+// appends the edits of the subtree with an index.
+void append_nested_edits(
+    Bytes& message, const TreeEdits& edits, absl::FunctionRef<void(size_t)> append_subtree,
+    absl::FunctionRef<bool(size_t)> is_nested = [](size_t) { return true; });
 
 // Visits the trees of `message`, each after its subtrees. They are verified only if the call
 // returns. Throws corruption or invalid_input for a malformed message or a wrong result, and

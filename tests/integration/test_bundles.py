@@ -82,42 +82,42 @@ def test_every_piece_is_built_once_whatever_the_base_and_the_node(start_cluster,
     cluster = start_cluster(edges=2)
     clients = publish(source, cluster)
     plans = [client.check_move(f"old~{age}", "merge") for age, client in enumerate(clients)]
-    merge_keys = set(plans[0].digests_by_key)
-    assert len(merge_keys) > 1 and all(merge_keys <= set(plan.digests_by_key) for plan in plans)
-    keys = {key for plan in plans for key in plan.digests_by_key}
+    merge_keys = set(plans[0].keys)
+    assert len(merge_keys) > 1 and all(merge_keys <= set(plan.keys) for plan in plans)
+    keys = {key for plan in plans for key in plan.keys}
     assert sum_metric(cluster, BUILT_PIECES) == len(keys)
     assert all(edge.get_metric(LOADED_BYTES, source="build") == 0 for edge in cluster.edges)
 
 
-def test_a_plan_waits_only_for_the_digests_that_it_asks_for(start_cluster, source):
+def test_a_plan_builds_no_piece_that_it_does_not_inline(start_cluster, source):
     client = publish(source, start_cluster(voters=1))[0]
-    assert not any(client.request_plan("old", "merge").digests_by_key.values())
-    first, *others = client.request_plan("old", "merge", min_digest_count=1).digests_by_key.values()
-    assert first and others and not any(others)
-    assert all(client.check_move("old", "merge", min_digest_count=99).digests_by_key.values())
+    assert client.request_plan("old", "merge").keys
+    assert client.node.get_metric(BUILT_PIECES) == 0
 
 
-def test_one_request_for_digests_builds_at_most_eight_pieces(git, start_cluster, tmp_path):
+def test_a_snapshot_serves_until_its_intervals_are_a_tenth_of_it(git, cluster, tmp_path):
     source = git.init(tmp_path / "source")
-    source.commit_files({f"{index % 12}/{index}": f"{index:250000}" for index in range(12 * 9)})
-    client = publish(source, start_cluster(voters=1), "main")[0]
-    for expected_count in (8, 12):
-        plan = client.request_plan(None, "main", min_digest_count=1 << 60)
-        assert sum(map(bool, plan.digests_by_key.values())) == expected_count
-        assert client.node.get_metric(BUILT_PIECES) == expected_count
+    source.commit_files({f"file{index}": "0" for index in range(FILE_COUNT)})
+    versions = [source.commit_files({f"file{index}": "1"}) for index in range(3)]
+    versions.append(source.commit_files({f"file{index}": "2" for index in range(200)}))
+    versions += [source.commit_files({f"file{index}": "3"}) for index in range(3)]
+    client = publish(source, cluster, "main")[0]
+    limit = FILE_COUNT * 5 // 4
+    keys = [client.check_move(None, commit, max_blob_count=limit).keys[0] for commit in versions]
+    assert set(keys[:3]) == {keys[0]} and set(keys[3:]) == {keys[3]} != {keys[0]}
 
 
 def test_the_smallest_pieces_come_with_the_plan(cluster, source):
     client = publish(source, cluster)[0]
     for _ in ("built", "stored"):
         plan = client.check_move("old~4", "merge", max_inlined_bytes=200_000)
-        assert list(plan.inlined_by_key) == list(plan.digests_by_key)[:3]
+        assert list(plan.inlined_by_key) == plan.keys[:3]
 
 
 def test_a_move_whose_shared_bundles_are_too_large_gets_one_of_its_own(cluster, source):
     client = publish(source, cluster)[0]
-    assert len(client.check_move("old~8", "old~2").digests_by_key) == 4
-    assert len(client.check_move("old~8", "old~2", max_blob_count=11).digests_by_key) == 1
+    assert len(client.check_move("old~8", "old~2").keys) == 4
+    assert len(client.check_move("old~8", "old~2", max_blob_count=11).keys) == 1
 
 
 def test_an_excluded_blob_is_a_piece_of_its_own(cluster, source):
@@ -131,7 +131,7 @@ def test_an_excluded_blob_is_a_piece_of_its_own(cluster, source):
 
 def test_malformed_and_foreign_keys_are_refused(cluster, source):
     client = publish(source, cluster)[0]
-    key = next(iter(client.check_move("old", "merge").digests_by_key))
+    key = client.check_move("old", "merge").keys[0]
     commit_key = make_single_blob_key(source.resolve_revision("old"))
     for malformed in [b"\x09", key[:-1], key + b"\0", key[:-1] + b"\x7f", commit_key]:
         assert client.send_piece_request(malformed).status == 400
@@ -140,20 +140,21 @@ def test_malformed_and_foreign_keys_are_refused(cluster, source):
     assert other.send_plan_request("old", "merge").status == 404
 
 
-def test_lost_and_damaged_pieces_return_with_the_same_digests(start_cluster, source):
+def test_lost_and_damaged_pieces_return_with_the_same_bytes(start_cluster, source):
     client = publish(source, start_cluster(voters=1))[0]
     node = client.node
-    plan = client.request_plan("old", "merge", min_digest_count=99)
+    plan = client.request_plan("old", "merge")
+    pieces = client.download_pieces(plan)
     node.restart()
     assert client.check_move("old", "merge") == plan and node.get_metric(BUILT_PIECES) == 0
     damaged, removed, *_ = list_piece_files(node)
     flip_bit(damaged, 100)
     removed.unlink()
-    client.download_pieces(plan)
+    assert client.download_pieces(plan) == pieces
     assert node.get_metric(BUILT_PIECES) == node.get_metric("weir_bundle_damaged_pieces_total") == 2
     shutil.rmtree(node.data_dir / "bundles")
-    client.download_pieces(plan)
-    assert len(list_piece_files(node)) == len(plan.digests_by_key)
+    assert client.download_pieces(plan) == pieces
+    assert len(list_piece_files(node)) == len(plan.keys)
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause"])
@@ -189,7 +190,7 @@ def test_a_large_branch_is_built_at_its_push_and_reused_by_its_merge(start_clust
     piece_count = sum_metric(cluster, BUILT_PIECES)
     record_count = sum_metric(cluster, BUILT_RECORDS)
     # The file `art` is one more piece.
-    assert len(client.check_move("old", "merge").digests_by_key) + 1 == piece_count
+    assert len(client.check_move("old", "merge").keys) + 1 == piece_count
     assert sum_metric(cluster, BUILT_PIECES) == piece_count
 
     tree = source.get_output("merge-tree", "--write-tree", "moved", "merge")
@@ -212,12 +213,12 @@ def test_the_pieces_of_expired_and_deleted_content_are_removed(start_cluster, so
 
     def try_erase():
         run_weir(*admin, "gc", name, "--erase", check=False)
-        return count_pieces() == {len(kept.digests_by_key)}
+        return count_pieces() == {len(kept.keys)}
 
     source.run("push", "-q", cluster.get_url(name), ":refs/tags/secret")
     wait_until(try_erase, "only the pieces of main remain")
     for client in clients:
-        assert {client.send_piece_request(key).status for key in expiring.digests_by_key} == {410}
+        assert {client.send_piece_request(key).status for key in expiring.keys} == {410}
         client.check_move("old~1", "old")
     cluster.nodes[0].call_admin("DELETE", f"repositories/{name}")
     wait_until(lambda: count_pieces() == {0}, "no piece remains")

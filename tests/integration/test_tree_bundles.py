@@ -283,3 +283,13 @@ def test_shallow_git_shares_the_comparison_of_trees(git, wide, lone_cluster, tmp
         assert set(wide.source.get_output(*listing).split()) <= clone.list_objects()
         clone.run("fsck")
     assert encoded_counts[0] + TREE_COUNT <= encoded_counts[1] == encoded_counts[2]
+
+
+def test_a_workspace_of_the_root_files_gets_only_the_trees_beside_them(wide, tmp_path):
+    (tmp_path / "selection").write_text("%root-files\n")
+    options = ["--depth=1", "--filter=tree:0", "--sparse-file", tmp_path / "selection"]
+    workspace = wide.clone(*options)
+    sync(workspace, wide.commit(make_edits(1) | {"README": "2"}))
+    assert (workspace.path / "README").read_text() == "2"
+    objects = workspace.get_output("cat-file", "--batch-all-objects", "--batch-check")
+    assert objects.count("tree") <= 2 * (AREA_COUNT + 2)

@@ -1,6 +1,5 @@
 """A client of bundles that follows docs/internals/bundles.md, and shares no code with `weir`."""
 
-import hashlib
 import io
 import zlib
 from dataclasses import dataclass
@@ -82,7 +81,7 @@ def make_single_blob_key(blob_id: str, base_id: Optional[str] = None) -> bytes:
 
 @dataclass(frozen=True)
 class Plan:
-    digests_by_key: dict[bytes, bytes]  # In the order of the pieces.
+    keys: list[bytes]  # In the order of the pieces.
     excluded_ids: set[str]
     inlined_by_key: dict[bytes, bytes]
 
@@ -101,7 +100,6 @@ class BundleClient:
         target: str,
         cone: Optional[Sequence[str]] = None,
         max_blob_count: int = 1 << 30,
-        min_digest_count: int = 0,
         max_inlined_bytes: int = 0,
     ) -> Response:
         def resolve(revision: str) -> bytes:
@@ -118,7 +116,7 @@ class BundleClient:
         body = b"\x0a" + encode_string(checkout + b"\1")
         body += b"\x12" + encode_string(resolve(base) if base else b"")
         body += b"\x1a" + encode_string(target_id)
-        body += b"\x20" + encode_varint(max_blob_count) + b"\x28" + encode_varint(min_digest_count)
+        body += b"\x20" + encode_varint(max_blob_count)
         body += b"\x30" + encode_varint(max_inlined_bytes)
         return self.node.send_request("POST", f"/{self.name}.git/weir/v1/bundle-plan", body=body)
 
@@ -128,7 +126,7 @@ class BundleClient:
         fields = parse_protobuf(read_string(io.BytesIO(response.body[1:])))
         pieces = [parse_protobuf(piece) for piece in fields.get(1, [])]
         return Plan(
-            {piece[1][0]: piece.get(4, [b""])[0] for piece in pieces},
+            [piece[1][0] for piece in pieces],
             {parse_protobuf(blob)[1][0].hex() for blob in fields.get(2, [])},
             {piece[1][0]: piece[5][0] for piece in pieces if 5 in piece},
         )
@@ -138,10 +136,9 @@ class BundleClient:
 
     def download_pieces(self, plan: Plan) -> list[bytes]:
         pieces = []
-        for key, digest in plan.digests_by_key.items():
+        for key in plan.keys:
             response = self.send_piece_request(key)
             assert response.status == 200, response.text
-            assert digest in (b"", hashlib.sha256(response.body).digest())
             assert plan.inlined_by_key.get(key, response.body) == response.body
             pieces.append(response.body)
         return pieces

@@ -36,7 +36,8 @@ class SubtreeFinder {
       tree = subtree->second;
     }
     return store_.contains(tree) && std::ranges::all_of(get_subtrees(tree), [&](const auto& entry) {
-             return store_.contains(entry.second);
+             return store_.contains(entry.second) ||
+                    entry.second == git::get_empty_tree_id(store_.get_algorithm());
            });
   }
 
@@ -148,7 +149,9 @@ void fetch_cone_trees(LocalRepository& repository, ObjectFetcher& fetcher, const
   const std::vector<std::string> absent =
       cone.is_full() ? cone.get_directories()
                      : list_absent_directories(store, target.tree, cone.get_directories());
-  if (cone.is_full() ? has_all_subtrees(store, target.tree) : absent.empty()) {
+  // A cone of no directory still has the root tree and those beside it.
+  if (cone.is_full() ? has_all_subtrees(store, target.tree)
+                     : absent.empty() && SubtreeFinder(store).has_directory(target.tree, "")) {
     return;
   }
   wire::CheckoutRequest query{.target_tree = target.tree};
@@ -163,7 +166,8 @@ void fetch_cone_trees(LocalRepository& repository, ObjectFetcher& fetcher, const
       // Workspaces share the bundles of a cone, and not those of its changed directories.
       request.checkout.cone_directories = cone.get_directories();
     }
-    if (absent_in_base.empty() || list_absent_directories(store, base->tree, absent).empty()) {
+    if (SubtreeFinder(store).has_directory(base->tree, "") &&
+        (absent_in_base.empty() || list_absent_directories(store, base->tree, absent).empty())) {
       request.checkout.base_tree = base->tree;
       request.base_commit = base->commit;
     }

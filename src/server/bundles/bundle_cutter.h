@@ -6,7 +6,7 @@
 
 namespace weir::server {
 
-// Returns the plan of the one bundle between `trees` for `profile`, with no digests. It reads no
+// Returns the plan of the one bundle between `trees` for `profile`. It reads no
 // blob, and its result depends only on its arguments. Throws what `differ` throws, and
 // limit_exceeded for too many files.
 wire::BundlePlan cut_bundle(TreeDiffer& differ, const TreePair& trees,

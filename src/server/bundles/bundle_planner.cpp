@@ -15,6 +15,9 @@ constexpr uint64_t kCacheBytes = 256 * kMebibyte;
 constexpr size_t kCacheShardCount = 4;
 // A move across many large updates has many ranges, and a chain of deltas as long.
 constexpr size_t kMaxRangeCount = 64;
+// The intervals after a snapshot have at most this part of a request's max_blob_count, which is
+// about a tenth of the snapshot.
+constexpr uint64_t kSnapshotAgeDivisor = 12;
 
 prometheus::Counter& add_plan_counter(Metrics& metrics, const std::string& kind) {
   return metrics.add_counter("weir_bundle_plans_total", "Plans of bundles", {{"kind", kind}});
@@ -48,14 +51,15 @@ std::optional<graph::CommitPosition> find_commit(graph::HistoryIndex& history,
 }  // namespace
 
 std::vector<TreePair> plan_tree_pairs(graph::HistoryIndex& history,
-                                      const storage::ObjectReader& reader,
-                                      const BundleRange& move) {
+                                      const storage::ObjectReader& reader, const BundleRange& move,
+                                      uint32_t snapshot_interval) {
   const auto get_tree = [&](std::optional<graph::CommitPosition> commit) {
     return commit ? reader.get_id(history.get_graph().get_record(*commit).tree)
                   : git::ObjectId(reader.get_algorithm());
   };
   std::vector<TreePair> pairs;
-  for (const BundleRange& range : plan_ranges(history.get_first_parents(), move)) {
+  for (const BundleRange& range :
+       plan_ranges(history.get_first_parents(), move, snapshot_interval)) {
     pairs.push_back({get_tree(range.base), get_tree(range.target)});
   }
   return pairs;
@@ -110,8 +114,12 @@ std::optional<wire::BundlePlan> BundlePlanner::try_join_shared_bundles(const Que
   if (!target || base.has_value() != checkout.base_tree.has_value() || !checkout.allows_deltas) {
     return std::nullopt;
   }
-  const std::vector<TreePair> ranges =
-      plan_tree_pairs(history, reader, {.base = base, .target = *target});
+  std::vector<TreePair> ranges =
+      plan_tree_pairs(history, reader, {.base = base, .target = *target},
+                      request.selects_trees ? kSnapshotInterval : kMaxBlobSnapshotInterval);
+  if (!base && !request.selects_trees) {
+    advance_snapshot(query, ranges);
+  }
   if (ranges.size() > kMaxRangeCount) {
     return std::nullopt;
   }
@@ -129,6 +137,20 @@ std::optional<wire::BundlePlan> BundlePlanner::try_join_shared_bundles(const Que
     std::ranges::copy(bundle->excluded_blobs, std::back_inserter(plan.excluded_blobs));
   }
   return plan;
+}
+
+// So a snapshot of a wide cone serves thousands of commits, and a large update starts a new one.
+void BundlePlanner::advance_snapshot(const Query& query, std::vector<TreePair>& ranges) {
+  size_t snapshot_index = ranges.size() - 1;
+  for (uint64_t blob_count = 0; snapshot_index > 0; --snapshot_index) {
+    blob_count += get_bundle(query, ranges[snapshot_index])->count_blobs();
+    if (blob_count > query.request.max_blob_count / kSnapshotAgeDivisor ||
+        ranges.size() - snapshot_index == kMaxRangeCount) {
+      break;
+    }
+  }
+  ranges[snapshot_index].base = ranges.front().base;
+  ranges.erase(ranges.begin(), ranges.begin() + static_cast<ptrdiff_t>(snapshot_index));
 }
 
 BundlePlanner::PlanPointer BundlePlanner::get_bundle(const Query& query, const TreePair& trees) {

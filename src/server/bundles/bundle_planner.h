@@ -10,9 +10,10 @@ namespace weir::server {
 
 // Returns the trees of the ranges of `move`.
 std::vector<TreePair> plan_tree_pairs(graph::HistoryIndex& history,
-                                      const storage::ObjectReader& reader, const BundleRange& move);
+                                      const storage::ObjectReader& reader, const BundleRange& move,
+                                      uint32_t snapshot_interval = kSnapshotInterval);
 
-// Makes plans, without digests. Each bundle is cut once, so a plan of known bundles takes one
+// Makes plans, with no piece inlined. Each bundle is cut once, so a plan of known bundles takes one
 // lookup for each, and compares no trees. Thread-safe.
 class BundlePlanner {
  public:
@@ -31,6 +32,9 @@ class BundlePlanner {
 
   // Returns nullopt if the shared bundles do not suit the request.
   std::optional<wire::BundlePlan> try_join_shared_bundles(const Query& query);
+  // Merges the snapshot that starts `ranges` with the intervals after it, until the others are
+  // small.
+  void advance_snapshot(const Query& query, std::vector<TreePair>& ranges);
   PlanPointer get_bundle(const Query& query, const TreePair& trees);
   wire::BundlePlan cut_selected_objects(const Query& query, const TreePair& trees);
 

@@ -1,11 +1,10 @@
 #include "server/bundles/bundle_service.h"
 
-#include "server/bundles/plan_completion.h"
+#include "server/bundles/piece_inlining.h"
 #include "server/diff/tree_selection.h"
 #include "server/http/native_pattern.h"
 #include "server/native/request_objects.h"
 #include "server/peer/segment_protocol.h"
-#include "util/text.h"
 
 namespace weir::server {
 namespace {
@@ -54,7 +53,7 @@ std::optional<wire::BundlePlan> BundleService::plan_many_trees(Repository& repos
     if (plan.count_trees() < kMinBundledTreeCount) {
       return std::nullopt;
     }
-    sent_bytes_.Increment(static_cast<double>(complete_plan(supplier_, repository, request, plan)));
+    sent_bytes_.Increment(static_cast<double>(inline_pieces(supplier_, repository, request, plan)));
     return plan;
   } catch (const Error& error) {
     if (error.get_code() != ErrorCode::limit_exceeded && !is_unreadable(error)) {
@@ -70,7 +69,7 @@ void BundleService::serve_plan(net::Request& request, net::Response& response) {
   const storage::ObjectReader reader = open_checkout_reader(*repository, query.checkout);
   const auto ticket = admission_.admit(CostClass::bulk);
   wire::BundlePlan plan = planner_.create_plan(*repository, reader, query);
-  sent_bytes_.Increment(static_cast<double>(complete_plan(supplier_, *repository, query, plan)));
+  sent_bytes_.Increment(static_cast<double>(inline_pieces(supplier_, *repository, query, plan)));
   response.send(wire::kContentType, plan.encode());
 }
 
@@ -92,7 +91,7 @@ void BundleService::serve_piece_to_peer(net::Request& request, net::Response& re
   }
   const PieceContent content =
       supplier_.get_piece(ServablePiece::open(*repository, read_key_parameter(request)));
-  response.headers.set(kPieceDigestHeader, encode_hex(content.get_digest()));
+  response.headers.set(kPieceChecksumHeader, std::to_string(content.get_checksum()));
   send_piece(content, response);
 }
 

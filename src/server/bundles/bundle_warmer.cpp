@@ -11,6 +11,7 @@
 #include "replication/model/refs.h"
 #include "server/bundles/bundle_cutter.h"
 #include "server/bundles/bundle_planner.h"
+#include "server/diff/tree_cutter.h"
 
 namespace weir::server {
 namespace {
@@ -161,6 +162,9 @@ void BundleWarmer::warm_move(Repository& repository, const git::ObjectId& old_co
   if (is_edge_ && cut_bundle(differ, trees, {}).count_blobs() < kMinLargeMoveBlobCount) {
     return;
   }
+  // The bundles of the move, or of the branch's merge, then find most of their trees encoded.
+  cut_trees({caches_.trees, repository.get_id(), reader},
+            {get_tree_ordinal(reader, trees.base), get_tree_ordinal(reader, trees.target)});
   std::vector<Bytes> keys;
   for (const TreePair& bundle :
        is_edge_ ? list_shared_bundles(repository.get_history(), reader, old_commit, new_commit)

@@ -76,6 +76,9 @@ bool PieceKey::has_required_objects(const storage::ObjectReader& reader) const {
 
 std::vector<ChangedBlob> PieceKey::list_blobs(const storage::ObjectReader& reader,
                                               TreeDiffer& differ) const {
+  if (std::holds_alternative<TreePieceKey>(source)) {
+    return {};
+  }
   const auto* ranges = std::get_if<SliceKey>(&source);
   if (ranges == nullptr) {
     return {find_single_blob(reader, std::get<wire::RequestedObject>(source))};

@@ -28,7 +28,7 @@ struct PieceKey {
   // A repository that has these objects has every object of the piece.
   std::vector<git::ObjectId> list_required_objects() const;
   bool has_required_objects(const storage::ObjectReader& reader) const;
-  // For a piece of blobs. Throws invalid_input or limit_exceeded for a key that no plan has.
+  // A piece of trees has none. Throws invalid_input or limit_exceeded for a key that no plan has.
   std::vector<ChangedBlob> list_blobs(const storage::ObjectReader& reader,
                                       TreeDiffer& differ) const;
 };

@@ -50,18 +50,22 @@ Bytes read_key(const Path& path) {
 }
 
 uint64_t compute_file_checksum(const Path& path, const PieceContent& content) {
-  uint64_t checksum = compute_checksum(path.filename().string());
-  CallbackSink sink([&](ByteView block) { checksum = compute_checksum(block, checksum); });
-  content.write_to(sink);
-  return checksum;
+  return compute_checksum(path.filename().string(), content.get_checksum());
 }
 
 }  // namespace
 
 PieceContent::PieceContent(Bytes bytes)
-    : size_(bytes.size()),
-      digest_(compute_sha256(bytes)),
-      bytes_(std::make_shared<const Bytes>(std::move(bytes))) {}
+    : size_(bytes.size()), bytes_(std::make_shared<const Bytes>(std::move(bytes))) {
+  checksum_ = compute_content_checksum();
+}
+
+uint64_t PieceContent::compute_content_checksum() const {
+  uint64_t checksum = 0;
+  CallbackSink sink([&](ByteView block) { checksum = compute_checksum(block, checksum); });
+  write_to(sink);
+  return checksum;
+}
 
 void PieceContent::write_to(Sink& output) const {
   const auto buffer =
@@ -122,18 +126,16 @@ std::optional<PieceContent> PieceStore::find_piece(replication::RepositoryId rep
   }
 }
 
-Bytes PieceStore::find_digest(replication::RepositoryId repository, ByteView key) const {
+bool PieceStore::has_piece(replication::RepositoryId repository, ByteView key) const {
   const Address address = make_address(repository, key);
   const std::scoped_lock lock(mutex_);
-  const auto position = positions_.find(address);
-  return position == positions_.end() ? Bytes() : position->second->digest;
+  return positions_.contains(address);
 }
 
 void PieceStore::add_piece(replication::RepositoryId repository, ByteView key,
                            const PieceContent& content) {
   Entry entry{
       .address = make_address(repository, key),
-      .digest = content.get_digest(),
       .cost_bytes = std::max(content.get_size() + key.size() + kFooterBytes, kMinFileCostBytes)};
   const Path path = get_path(entry);
   remove_entry(entry.address);
@@ -146,6 +148,7 @@ void PieceStore::add_piece(replication::RepositoryId repository, ByteView key,
     Encoder(tail).write_fixed(compute_file_checksum(path, content));
     std::error_code ignored;
     std::filesystem::create_directories(directory_, ignored);
+    try_remove_file(path);  // A response may still read the file of an evicted entry.
     File file = File::open(path, OpenMode::overwrite);
     content.write_to(file);
     file.write(tail);
@@ -203,21 +206,20 @@ PieceStore::Address PieceStore::make_address(replication::RepositoryId repositor
 
 std::optional<PieceStore::Entry> PieceStore::parse_file_name(std::string_view name) {
   const std::vector<std::string> fields = absl::StrSplit(std::string(name), '-');
-  if (fields.size() != 4 || fields[0] != kVersion) {
+  if (fields.size() != 3 || fields[0] != kVersion) {
     return std::nullopt;
   }
   const std::optional<uint64_t> repository = parse_unsigned(fields[1]);
   const std::optional<Bytes> key_hash = decode_hex(fields[2]);
-  const std::optional<Bytes> digest = decode_hex(fields[3]);
-  if (!repository || !key_hash || !digest) {
+  if (!repository || !key_hash) {
     return std::nullopt;
   }
-  return Entry{.address = {*repository, *key_hash}, .digest = *digest};
+  return Entry{.address = {*repository, *key_hash}};
 }
 
 Path PieceStore::get_path(const Entry& entry) const {
-  return directory_ / fmt::format("{}-{}-{}-{}", kVersion, entry.address.first,
-                                  encode_hex(entry.address.second), encode_hex(entry.digest));
+  return directory_ /
+         fmt::format("{}-{}-{}", kVersion, entry.address.first, encode_hex(entry.address.second));
 }
 
 PieceContent PieceStore::read_piece(const Entry& entry) const {
@@ -225,7 +227,7 @@ PieceContent PieceStore::read_piece(const Entry& entry) const {
   content.file_ = std::make_shared<const File>(File::open(get_path(entry), OpenMode::read));
   const Footer footer = read_footer(*content.file_);
   content.size_ = footer.piece_size;
-  content.digest_ = entry.digest;
+  content.checksum_ = content.compute_content_checksum();
   if (compute_file_checksum(content.file_->get_path(), content) != footer.checksum) {
     throw Error(ErrorCode::corruption, "{} does not match its checksum",
                 content.file_->get_path().string());

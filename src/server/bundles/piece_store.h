@@ -15,12 +15,12 @@ namespace weir::server {
 // The bytes of one piece of a bundle, in memory or in an open file. Copies share them. Thread-safe.
 class PieceContent {
  public:
-  // Computes the digest.
+  // Computes the checksum.
   explicit PieceContent(Bytes bytes);
 
   uint64_t get_size() const { return size_; }
-  // The SHA-256 of the bytes.
-  const Bytes& get_digest() const { return digest_; }
+  // Detects accidental damage, on a disk or between nodes.
+  uint64_t get_checksum() const { return checksum_; }
   // Needs little memory, however long `output` blocks.
   void write_to(Sink& output) const;
 
@@ -28,8 +28,10 @@ class PieceContent {
   friend class PieceStore;
   PieceContent() = default;
 
+  uint64_t compute_content_checksum() const;
+
   uint64_t size_ = 0;
-  Bytes digest_;
+  uint64_t checksum_ = 0;
   std::shared_ptr<const Bytes> bytes_;  // If it is null, the bytes start `file_`.
   std::shared_ptr<const File> file_;
 };
@@ -38,7 +40,7 @@ class PieceContent {
 // a restart. Nothing is synced: a file is checked at each read, and any failure is a miss.
 // Thread-safe.
 //
-// A file is named VERSION-REPOSITORY-KEY_HASH-DIGEST. It holds the piece, its key, the key's length
+// A file is named VERSION-REPOSITORY-KEY_HASH. It holds the piece, its key, the key's length
 // in 4 bytes, and an 8-byte checksum of the name and the piece.
 class PieceStore {
  public:
@@ -46,8 +48,8 @@ class PieceStore {
   PieceStore(Path directory, uint64_t capacity_bytes, const DiskSpace& disk, Metrics& metrics);
 
   std::optional<PieceContent> find_piece(replication::RepositoryId repository, ByteView key);
-  // Reads no file. The result is empty if the piece is absent.
-  Bytes find_digest(replication::RepositoryId repository, ByteView key) const;
+  // Reads no file, so find_piece() may still miss.
+  bool has_piece(replication::RepositoryId repository, ByteView key) const;
   // Calls for one key must not overlap. It stores nothing if that fails or the piece does not fit.
   void add_piece(replication::RepositoryId repository, ByteView key, const PieceContent& content);
 
@@ -66,7 +68,6 @@ class PieceStore {
   using Address = std::pair<replication::RepositoryId, Bytes>;  // With the hash of the key.
   struct Entry {
     Address address;
-    Bytes digest;
     uint64_t cost_bytes = 0;
   };
 

@@ -103,8 +103,8 @@ std::optional<PieceContent> PieceSupplier::try_copy_piece(const Repository& repo
       request.max_response_bytes = kMaxCopiedBytes;
       net::ClientResponse response = peers_.send(peer, request);
       PieceContent content(std::move(response.body));
-      if (response.headers.find(kPieceDigestHeader) != encode_hex(content.get_digest())) {
-        throw Error(ErrorCode::corruption, "the piece does not match its digest");
+      if (response.headers.find(kPieceChecksumHeader) != std::to_string(content.get_checksum())) {
+        throw Error(ErrorCode::corruption, "the piece does not match its checksum");
       }
       (peer.role == replication::Role::edge ? bytes_from_edges_ : bytes_from_voters_)
           .Increment(static_cast<double>(content.get_size()));

@@ -7,8 +7,8 @@ namespace weir::server {
 
 // Below kPeerRepositoriesPath and a repository's id, and followed by '/' and a key in hex.
 inline constexpr std::string_view kPeerPieceEndpoint = "bundle-pieces";
-// In the response of that endpoint: the SHA-256 of the piece, in hex.
-inline constexpr std::string_view kPieceDigestHeader = "Weir-Piece-Digest";
+// In the response of that endpoint: PieceContent::get_checksum(), in decimal.
+inline constexpr std::string_view kPieceChecksumHeader = "Weir-Piece-Checksum";
 
 // A piece whose objects a repository has now, so that it may be served.
 struct ServablePiece {
@@ -35,9 +35,8 @@ class PieceSupplier {
   // Concurrent misses share one copy or build. Throws not_found at once if an object of the piece
   // is unreadable: it may be a version that the client does not need, and that asks by id then.
   PieceContent get_piece(const ServablePiece& request);
-  // The result is empty unless the piece is stored.
-  Bytes find_digest(const Repository& repository, ByteView key) const {
-    return store_.find_digest(repository.get_id(), key);
+  bool has_piece(const Repository& repository, ByteView key) const {
+    return store_.has_piece(repository.get_id(), key);
   }
   // Whether this node is the first that its clients ask for the piece.
   bool is_owner(ByteView key) const;

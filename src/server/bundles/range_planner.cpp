@@ -62,7 +62,8 @@ std::pair<CommitPosition, CommitPosition> choose_anchors(FirstParentIndex& histo
 
 }  // namespace
 
-std::vector<BundleRange> plan_ranges(FirstParentIndex& history, const BundleRange& move) {
+std::vector<BundleRange> plan_ranges(FirstParentIndex& history, const BundleRange& move,
+                                     uint32_t snapshot_interval) {
   std::vector<BundleRange> ranges;
   if (move.base) {
     const auto [base_anchor, target_anchor] = choose_anchors(history, *move.base, move.target);
@@ -74,7 +75,7 @@ std::vector<BundleRange> plan_ranges(FirstParentIndex& history, const BundleRang
       ranges.push_back({.base = base_anchor, .target = target_anchor});
     }
   } else {
-    ranges.push_back({.target = round_commit(history, move.target, kSnapshotInterval)});
+    ranges.push_back({.target = round_commit(history, move.target, snapshot_interval)});
   }
   const CommitPosition reached = ranges.empty() ? *move.base : ranges.back().target;
   std::ranges::copy(list_intervals(history, reached, move.target), std::back_inserter(ranges));

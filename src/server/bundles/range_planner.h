@@ -18,10 +18,15 @@ struct BundleRange {
 inline constexpr uint64_t kMinLargeUpdateSize = 1000;
 // Between two branches, one bundle joins commits whose depths are multiples of this.
 inline constexpr uint32_t kBranchAnchorInterval = 64;
-// The depth of a snapshot is a multiple of this.
+// The depth of a snapshot of trees is a multiple of this.
 inline constexpr uint32_t kSnapshotInterval = 256;
+// A snapshot of blobs is at the last depth that is a multiple of this, or at the end of one of the
+// intervals after it.
+inline constexpr uint32_t kMaxBlobSnapshotInterval = 4096;
 
 // Returns ranges that lead from `move.base` to `move.target`: each starts where the last one ends.
-std::vector<BundleRange> plan_ranges(graph::FirstParentIndex& history, const BundleRange& move);
+// Without a base, the first ends at a depth that is a multiple of `snapshot_interval`.
+std::vector<BundleRange> plan_ranges(graph::FirstParentIndex& history, const BundleRange& move,
+                                     uint32_t snapshot_interval = kSnapshotInterval);
 
 }  // namespace weir::server

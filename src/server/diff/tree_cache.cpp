@@ -66,7 +66,7 @@ std::shared_ptr<const EncodedSubtree> TreeEncoder::get_subtree(TreeOrdinals tree
     if (std::shared_ptr<const EncodedSubtree> cached = find_subtree(trees)) {
       return cached;
     }
-    auto subtree = std::make_shared<EncodedSubtree>(EncodedSubtree{.encoding = encode_ids(trees)});
+    auto subtree = std::make_shared<EncodedSubtree>();
     if (!try_append(trees, *subtree)) {
       subtree = std::make_shared<EncodedSubtree>();
     }
@@ -96,10 +96,6 @@ std::shared_ptr<const TreeCut> TreeEncoder::get_cut(TreeOrdinals roots,
     }
     return cut;
   });
-}
-
-Bytes TreeEncoder::encode_alone(TreeOrdinals trees) const {
-  return encode_ids(trees) + get_tree(trees)->encoding.bytes;
 }
 
 Bytes TreeEncoder::encode_ids(TreeOrdinals trees) const {

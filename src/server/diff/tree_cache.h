@@ -48,7 +48,7 @@ struct EncodedTree {
 
 // A tree and all changed trees below it, if they are few and distinct. Otherwise it is empty.
 struct EncodedSubtree {
-  Bytes encoding;  // As it appears in a piece.
+  Bytes encoding;  // The nested edits.
   uint64_t content_bytes = 0;
   std::vector<TreeOrdinals> trees;
   std::vector<storage::Ordinal> removed;
@@ -101,14 +101,13 @@ class TreeEncoder {
   std::shared_ptr<const TreeCut> get_cut(TreeOrdinals roots,
                                          absl::FunctionRef<TreeCut()> create_cut) const;
 
-  // The target without its subtrees, as it appears in a piece.
-  Bytes encode_alone(TreeOrdinals trees) const;
+  // What precedes the edits of a tree that is not nested.
+  Bytes encode_ids(TreeOrdinals trees) const;
 
  private:
   TreeCache::Key make_key(TreeOrdinals trees) const {
     return {repository_, trees.base, trees.target};
   }
-  Bytes encode_ids(TreeOrdinals trees) const;
   EncodedTree build_tree(TreeOrdinals trees) const;
   bool try_append(TreeOrdinals trees, EncodedSubtree& subtree) const;
 

@@ -158,7 +158,7 @@ class TreeCutter {
     const TreePair ids{encoder_.get_id(directory.trees.base),
                        encoder_.get_id(directory.trees.target)};
     if (is_new) {
-      add_item(ids, 0, {&directory.trees, 1}, get_alone_size(*tree), tree->content_bytes);
+      add_item(ids, 0, {&directory.trees, 1}, tree->encoding.bytes.size(), tree->content_bytes);
     }
     std::vector<size_t> unselected_indexes;
     for (size_t index = 0; index < tree->children.size(); ++index) {
@@ -180,16 +180,10 @@ class TreeCutter {
       const TreeOrdinals trees = tree->children[index].trees;
       if (covered_trees_.insert(trees.target)) {
         const auto child = encoder_.get_tree(trees);
-        add_item(ids, tree->children.size() + index + 1, {&trees, 1}, get_alone_size(*child),
+        add_item(ids, tree->children.size() + index + 1, {&trees, 1}, child->encoding.bytes.size(),
                  child->content_bytes);
       }
     }
-  }
-
-  // The size of TreeEncoder::encode_alone().
-  uint64_t get_alone_size(const EncodedTree& tree) const {
-    return 2 * git::get_hash_size(encoder_.get_reader().get_algorithm()) +
-           tree.encoding.bytes.size();
   }
 
   // Returns false, and changes nothing, if `subtree` must be sent in parts.
@@ -216,7 +210,8 @@ class TreeCutter {
     parts.back().end = item + 1;
     std::ranges::transform(pairs, std::back_inserter(cut_.trees), &TreeOrdinals::target);
     piece_.tree_count += pairs.size();
-    piece_.edit_bytes += edit_bytes;
+    // An item that is not nested starts with two ids.
+    piece_.edit_bytes += 2 * ids.target.get_bytes().size() + edit_bytes;
     piece_.content_bytes += content_bytes;
     if (piece_.content_bytes >= kPieceContentBytes) {
       finish_piece();

@@ -115,7 +115,7 @@ std::vector<FuzzTarget> list_wire_targets() {
       make_codec_target("history-plan", HistoryPlan{.slices = {{"key"}}, .large_blobs = {{id}}}),
       make_codec_target("checkout-request", CheckoutRequest{id, id, {{"a/b"}}}),
       make_codec_target("bundle-request", BundleRequest{{id, id, {{"a/b"}}}, id, id, 10, 1}),
-      make_codec_target("bundle-plan", BundlePlan{{{"key", 1, 2, "digest"}}, {{id, 100}}}),
+      make_codec_target("bundle-plan", BundlePlan{{{"key", 1, 2, "inlined"}}, {{id, 100}}}),
       make_codec_target("objects-request", ObjectsRequest{.objects = {{id, id}}}),
       make_codec_target("id-list", IdList{.ids = {id}}),
       make_codec_target("blob-list", BlobList{.blobs = {{id, {{{id, 100}}}}}}),

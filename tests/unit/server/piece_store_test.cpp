@@ -31,7 +31,7 @@ class PieceStoreTest : public testing::Test {
         MemorySink sink(bytes);
         content->write_to(sink);
         EXPECT_TRUE(bytes == make_piece(key));
-        EXPECT_EQ(content->get_digest(), compute_sha256(bytes));
+        EXPECT_EQ(content->get_checksum(), PieceContent(bytes).get_checksum());
         found += key;
       }
     }
@@ -56,7 +56,8 @@ TEST_F(PieceStoreTest, EvictsTheLeastRecentlyUsedPieceAndSurvivesARestart) {
   write_file(directory_.get_path() / "0-unknown", "x");
   restart_store();
   EXPECT_EQ(find_pieces("abcd"), "acd");
-  EXPECT_EQ(store_->find_digest(1, "a"), compute_sha256(make_piece('a')));
+  EXPECT_TRUE(store_->has_piece(1, "a"));
+  EXPECT_FALSE(store_->has_piece(1, "b"));
   EXPECT_EQ(list_files().size(), 3);
 }
 

@@ -18,7 +18,7 @@ TEST(BundleMessagesTest, ARequestKeepsItsFieldsAndItsUnsetCommits) {
   request.base_commit = make_id("base");
   request.target_commit = make_id("target");
   request.max_blob_count = 5;
-  request.min_digest_count = 7;
+  request.selects_trees = true;
   request.max_inlined_bytes = 9;
   EXPECT_EQ(BundleRequest::decode(request.encode()), request);
 }
@@ -31,8 +31,9 @@ TEST(BundleMessagesTest, ACommitOfAnotherAlgorithmIsInvalid) {
 }
 
 TEST(BundleMessagesTest, EveryChangedByteOfAPlanIsCorruption) {
-  const BundlePlan plan{.pieces = {{"key", 2, 300, "digest", "records"}, {"other key", 1, 5}},
-                        .excluded_blobs = {{make_id("large"), kMebibyte}}};
+  const BundlePlan plan{.pieces = {{"key", 2, 300, "records", 4, 50, 6}, {"other key", 1, 5}},
+                        .excluded_blobs = {{make_id("large"), kMebibyte}},
+                        .root_tree = make_id("root")};
   const Bytes message = plan.encode();
   EXPECT_EQ(BundlePlan::decode(message), plan);
   for (size_t index = 0; index < message.size(); ++index) {

@@ -1,4 +1,4 @@
-#include "server/bundles/plan_completion.h"
+#include "server/bundles/piece_inlining.h"
 
 #include <algorithm>
 #include <numeric>
@@ -11,9 +11,6 @@ namespace {
 
 // The pieces that one request loads at once. Most loads are waits for other nodes.
 constexpr size_t kLoadThreadCount = 8;
-// The pieces that one request loads only for their digests. It holds no admission slot meanwhile,
-// and does not notice that its client has left.
-constexpr size_t kMaxAwaitedDigestCount = kLoadThreadCount;
 constexpr uint64_t kMaxInlinedBytes = kMebibyte;
 
 // As for a piece of deltas or of compressed text.
@@ -54,36 +51,23 @@ std::optional<PieceContent> try_get_piece(PieceSupplier& supplier, Repository& r
 
 }  // namespace
 
-uint64_t complete_plan(PieceSupplier& supplier, Repository& repository,
+uint64_t inline_pieces(PieceSupplier& supplier, Repository& repository,
                        const wire::BundleRequest& request, wire::BundlePlan& plan) {
   const uint64_t limit_bytes = std::min(request.max_inlined_bytes, kMaxInlinedBytes);
   const std::vector<size_t> smallest = list_smallest_pieces(plan, limit_bytes);
-  std::vector<bool> is_small(plan.pieces.size());
-  for (const size_t index : smallest) {
-    is_small[index] = true;
+  std::vector<size_t> missing = smallest;
+  std::erase_if(missing, [&](size_t index) {
+    return supplier.has_piece(repository, plan.pieces[index].key);
+  });
+  absl::flat_hash_map<size_t, std::optional<PieceContent>> loaded;
+  for (const size_t index : missing) {
+    loaded.emplace(index, std::nullopt);
   }
-  std::vector<size_t> missing;
-  size_t awaited_count = 0;
-  for (size_t index = 0; index < plan.pieces.size(); ++index) {
-    wire::BundlePiece& piece = plan.pieces[index];
-    piece.digest = supplier.find_digest(repository, piece.key);
-    const bool is_awaited =
-        index < request.min_digest_count && awaited_count < kMaxAwaitedDigestCount;
-    if (piece.digest.empty() && (is_small[index] || is_awaited)) {
-      missing.push_back(index);
-      awaited_count += is_small[index] ? 0 : 1;
-    }
-  }
-
-  std::vector<std::optional<PieceContent>> loaded(plan.pieces.size());
   if (!missing.empty()) {
     const BlockingScope blocking;
     run_on_threads(missing.size(), kLoadThreadCount, [&](size_t task) {
       const size_t index = missing[task];
-      if (auto content = try_get_piece(supplier, repository, plan.pieces[index].key)) {
-        plan.pieces[index].digest = content->get_digest();
-        loaded[index] = is_small[index] ? std::move(content) : std::nullopt;
-      }
+      loaded.at(index) = try_get_piece(supplier, repository, plan.pieces[index].key);
     });
   }
 
@@ -91,8 +75,7 @@ uint64_t complete_plan(PieceSupplier& supplier, Repository& repository,
   for (const size_t index : smallest) {
     wire::BundlePiece& piece = plan.pieces[index];
     const std::optional<PieceContent> content =
-        loaded[index] || piece.digest.empty() ? loaded[index]
-                                              : try_get_piece(supplier, repository, piece.key);
+        loaded.contains(index) ? loaded.at(index) : try_get_piece(supplier, repository, piece.key);
     if (content && inlined_bytes + content->get_size() <= limit_bytes) {
       MemorySink sink(piece.inlined);
       content->write_to(sink);
