@@ -110,7 +110,8 @@ def plan_agents(context: Context, source: Path) -> list[list[Move]]:
     for age in options.ages * options.agents:
         target_index = generator.randrange(min(RECENT_TARGET_COUNT, len(commits) // 2))
         base_index = min(target_index + generator.randint(age // 2, 2 * age), len(commits) - 1)
-        agents.append([Move("empty", commits[base_index]), Move(f"age {age}", commits[target_index])])
+        base, target = commits[base_index], commits[target_index]
+        agents.append([Move("empty", base), Move(f"age {age}", target)])
     if options.branch:
         tips = programs.run_git(source, "rev-parse", "HEAD", *options.branch).decode().split()
         switches = [Move("branch", tip) for tip in generator.sample(tips[1:], len(tips) - 1)]
@@ -165,7 +166,8 @@ def measure_agent(
             direct_bytes = count_direct_bytes(context.programs, source, base, target)
             for side, (directory, programs) in zip(sides, hosts):
                 sample = side.measure_move(programs, directory / "workspace", target)
-                yield case, side.name, {**sample, "bytes_over_direct": sample["bytes"] / direct_bytes}
+                ratio = sample["bytes"] / direct_bytes
+                yield case, side.name, {**sample, "bytes_over_direct": ratio}
             base = target
 
 
@@ -184,7 +186,8 @@ def run_benchmark(context: Context) -> None:
     options, programs = context.options, context.programs
     names = [PEER_SIDE] * (not options.no_peer) + ["old"] * bool(options.old_bin) + ["weir"]
     with context.make_server_directory() as source, contextlib.ExitStack() as stack:
-        programs.run(programs.git, "clone", "--bare", "--single-branch", "--no-tags", options.source, source)
+        command = ["clone", "--bare", "--single-branch", "--no-tags", options.source.resolve(), "."]
+        programs.run_git(source, *command)
         for branch in options.branch:
             programs.run_git(source, "fetch", "--no-tags", "origin", f"{branch}:{branch}")
         agents = plan_agents(context, source)

@@ -53,6 +53,14 @@ def test_large_push_measures_both_clients(source):
     assert all(sample["stored_bytes"] > 0 for sample in samples)
 
 
+def test_moves_compares_each_kind_with_its_direct_difference(source):
+    command = [PROJECT_ROOT / "bench" / "run", "moves", source, "--git=git", "--no-peer"]
+    output = run_command([*command, "--ages=20", "--agents=1", "--jobs=1"]).stdout
+    samples = {sample["case"]: sample for sample in map(json.loads, output.splitlines())}
+    assert len(samples) == 3 and samples["empty"]["count"] == 2
+    assert 0.5 < samples["age 20"]["bytes_over_direct_p50"] < 5
+
+
 def test_push_counts_the_commits_that_the_cluster_holds(cluster, repository, source, git, tmp_path):
     options = ["--source", source, "--clients=4", "--duration=300ms"]
     result = run_benchmark(cluster, repository, "push", *options)
