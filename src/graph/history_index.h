@@ -28,6 +28,9 @@ class HistoryIndex {
   // only time. Add the catalog's segments to the database before the first use.
   explicit HistoryIndex(Path file_path);
 
+  // Before the first use, another node's file may be placed there.
+  const Path& get_file_path() const { return file_.get_path(); }
+
   // Reads the file, unless that has happened already.
   void load(const storage::ObjectReader& reader);
 

@@ -5,6 +5,23 @@
 
 namespace weir::replication {
 
+StatePtr ReplicatedLog::read_current_state(Milliseconds timeout) {
+  if (const std::optional<Error> error = find_offline_error()) {
+    throw Error(*error);
+  }
+  return pass_read_barrier(timeout);
+}
+
+void ReplicatedLog::set_offline_error(std::optional<Error> error) {
+  const std::scoped_lock lock(offline_mutex_);
+  offline_error_ = std::move(error);
+}
+
+std::optional<Error> ReplicatedLog::find_offline_error() const {
+  const std::scoped_lock lock(offline_mutex_);
+  return offline_error_;
+}
+
 bool ReplicatedLog::has_format_level(FormatLevel level) const {
   return level == kFirstFormatLevel || get_format_level(*get_state()) >= level;
 }

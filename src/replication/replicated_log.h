@@ -3,6 +3,8 @@
 
 #pragma once
 
+#include <mutex>
+
 #include "platform/random.h"
 #include "replication/options/replica_options.h"
 #include "replication/state/command.h"
@@ -30,9 +32,12 @@ class ReplicatedLog {
   // A linearizable read: the result includes every command that was acknowledged, and every state
   // that was read, on any node before the call. Concurrent calls share one round trip.
   // Throws unavailable if freshness cannot be proved within `timeout`.
-  StatePtr read_current_state(Milliseconds timeout = kDefaultTimeout) {
-    return pass_read_barrier(timeout);
-  }
+  StatePtr read_current_state(Milliseconds timeout = kDefaultTimeout);
+
+  // While `error` is set, read_current_state() throws it at once, and only probe_quorum() waits.
+  void set_offline_error(std::optional<Error> error);
+  std::optional<Error> find_offline_error() const;
+  StatePtr probe_quorum(Milliseconds timeout) { return pass_read_barrier(timeout); }
 
   // Returns as soon as the state is past `sequence`, or the unchanged state at `deadline` or upon a
   // stop request. Changes are coalesced: compare the version fields of RepositoryRecord to see what
@@ -78,6 +83,8 @@ class ReplicatedLog {
   static constexpr size_t kInstanceIdBytes = 8;
 
   const Bytes instance_id_ = generate_random_bytes(kInstanceIdBytes);
+  mutable std::mutex offline_mutex_;  // Guards `offline_error_`.
+  std::optional<Error> offline_error_;
 };
 
 }  // namespace weir::replication

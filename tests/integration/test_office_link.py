@@ -1,14 +1,19 @@
 """Each byte crosses the link of an office once."""
 
+import base64
 import os
+import shutil
 import threading
+import time
 
 import pytest
+from support import wait_until
 from support.network.studio import Studio, generate_files, run_in_parallel
 
 MEGABYTE = 1_000_000
 OFFICE = {"voter1": "main", "edge1": "office"}
 FILL_METRIC = "weir_edge_cache_filled_bytes_total"
+KEPT_METRIC = "weir_edge_cache_kept_bytes_total"
 
 
 @pytest.fixture
@@ -126,3 +131,123 @@ def test_the_bases_of_a_thin_pack_are_filled_together(start_studio):
     studio.run("office", "git", "-C", path, "pull", "-q", edge.get_repository_url("game"), "main")
 
     assert 0 < voter.log.read_text().count("/ranges' by") < 25
+
+
+def test_an_edge_that_loads_history_shares_what_it_reads_through(start_studio):
+    studio = start_studio(OFFICE)
+    edge = studio.cluster.nodes["edge1"]
+    workspaces = [studio.clone(edge, f"user{index}") for index in range(6)]
+    edge.kill()
+    shutil.rmtree(edge.data_dir)
+    commit_id = "main"
+    for _ in range(60):  # Commits with long messages stand for a long history.
+        message = base64.encodebytes(os.urandom(750_000))
+        arguments = ["commit-tree", "-p", commit_id, "main^{tree}"]
+        commit_id = studio.source.get_output(*arguments, stdin=message)
+    studio.push_refspec(f"{commit_id}:refs/archive/history")
+    files = generate_files("merge", 100, 7000) | generate_files("art", 1, 9 * MEGABYTE)
+    studio.push_files(files)
+    slow_down_link(studio, megabits_per_second=50)
+    edge.start()
+    voter = studio.cluster.voters[0]
+    start_bytes = voter.get_metric("weir_repository_sent_bytes_total")
+
+    sync_workspaces(studio, workspaces)
+
+    assert edge.get_metric("weir_edge_read_through_requests_total") > 0
+    sent_bytes = voter.get_metric("weir_repository_sent_bytes_total") - start_bytes
+    assert sent_bytes < 1.2 * 9.7 * MEGABYTE
+    check_files(workspaces[0], files)
+
+
+def generate_blobs(index):
+    """Three such segments are merged."""
+    return generate_files(f"code{index}", 700, 7000)
+
+
+def generate_chunks(index):
+    """Eight such segments are merged."""
+    return {f"level{index}": os.urandom(MEGABYTE) + bytes([index]) * (4 * MEGABYTE)}
+
+
+@pytest.mark.parametrize(
+    "generate, merge_count, push_bytes",
+    [(generate_blobs, 3, 4.9 * MEGABYTE), (generate_chunks, 8, MEGABYTE)],
+    ids=["blobs", "chunks"],
+)
+def test_an_edge_keeps_its_cache_across_a_merge(start_studio, generate, merge_count, push_bytes):
+    studio = start_studio(OFFICE)
+    edge = studio.cluster.nodes["edge1"]
+    for index in range(1, merge_count):
+        studio.push_files(generate(index))
+    studio.clone(edge, "first", program="git")
+    studio.push_files(generate(0))
+    wait_until(
+        lambda: edge.get_metric(KEPT_METRIC, source="merge") > (merge_count - 1) * push_bytes,
+        "the edge has moved the cached files of the merged segments",
+    )
+    start_bytes = edge.get_metric(FILL_METRIC)
+
+    studio.clone(edge, "second", program="git")
+
+    assert edge.get_metric(FILL_METRIC) - start_bytes < 1.5 * push_bytes
+
+
+@pytest.mark.parametrize("program", ["git", "weir"])
+def test_an_edge_keeps_what_is_pushed_through_it(start_studio, program):
+    studio = start_studio(OFFICE)
+    edge = studio.cluster.nodes["edge1"]
+    author, colleague = studio.clone(edge, "author", program=program), studio.clone(edge, "other")
+    files = generate_files("art", 1, 20 * MEGABYTE) | generate_files("code", 300, 7000)
+    studio.source.git.open(author).commit_files(files)
+    studio.run("office", program, "-C", author, "push")
+    wait_until(
+        lambda: edge.get_metric(KEPT_METRIC, source="push") > 22.1 * MEGABYTE, "the push is kept"
+    )
+
+    sync_bytes = studio.count_incoming_bytes("office", lambda: sync_workspaces(studio, [colleague]))
+
+    assert sync_bytes < MEGABYTE
+    check_files(colleague, files)
+
+
+def test_a_sync_behind_a_preloading_edge_is_local(start_studio):
+    studio = start_studio(OFFICE)
+    edge = studio.cluster.nodes["edge1"]
+    studio.push_files({".weir/profiles/art": "art\n"} | generate_files("art", 200, 7000))
+    edge.stop()
+    preload = "{repository = 'game', name = 'main', profiles = ['art']}"
+    edge.config.write_text(f"preload.branches = [{preload}]\n{edge.config.read_text()}")
+    edge.start()
+    wait_until(lambda: edge.get_metric("weir_edge_preloaded_tips_total") == 1, "the first preload")
+    workspace = studio.clone(edge, "user", "--profile", "art")
+    for _ in range(3):
+        files = generate_files("art", 200, 7000)
+        studio.push_files(files | generate_files("sound", 1, 5 * MEGABYTE))
+    files["art/level"] = os.urandom(9 * MEGABYTE)
+    studio.push_files(files)
+    wait_until(
+        lambda: edge.get_metric("weir_edge_preloaded_bytes_total") > 14.6 * MEGABYTE,
+        "the edge has preloaded each commit",
+    )
+
+    sync_bytes = studio.count_incoming_bytes("office", lambda: sync_workspaces(studio, [workspace]))
+
+    assert sync_bytes < MEGABYTE
+    check_files(workspace, files)
+    assert edge.get_metric(FILL_METRIC) < 16 * MEGABYTE, "it loads nothing outside the profile"
+
+
+def test_a_preload_keeps_to_its_rate(start_studio):
+    studio = start_studio(OFFICE)
+    edge = studio.cluster.nodes["edge1"]
+    studio.push_files(generate_files("art", 40, 100_000))
+    edge.stop()
+    preload = "{bytes_per_second = '1MiB', branches = [{repository = 'game', name = 'main'}]}"
+    edge.config.write_text(f"preload = {preload}\n{edge.config.read_text()}")
+    start_time = time.monotonic()
+
+    edge.start()
+    wait_until(lambda: edge.get_metric(FILL_METRIC) > 4 * MEGABYTE, "the branch is preloaded")
+
+    assert time.monotonic() - start_time > 3

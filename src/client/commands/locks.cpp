@@ -61,7 +61,8 @@ proto::LockResponse send_lock_request(ObjectFetcher& fetcher, const proto::LockR
     // Only a conflict is logged, which bars the other copies of the request.
     const bool is_final =
         error.get_code() == ErrorCode::conflict || count_repetitions(fetcher) == repetition_count;
-    if (is_final && !RetryPolicy::is_transient(error.get_code())) {
+    if ((is_final && !RetryPolicy::is_transient(error.get_code())) ||
+        fetcher.get_remote_statistics().sent_write_count == 0) {
       throw;
     }
     throw Error(error.get_code(),

@@ -4,6 +4,7 @@
 
 #include "net/address.h"
 #include "net/delayed_response.h"
+#include "net/offline.h"
 #include "net/queue_progress.h"
 #include "net/write_outcome.h"
 #include "util/text.h"
@@ -15,6 +16,8 @@ namespace {
 constexpr size_t kMaxErrorBodyBytes = 4 * kKibibyte;
 // Twice a node's keepalive interval.
 constexpr Milliseconds kMinSilenceDuration{1500};
+// A shorter outage is waited out, like an election.
+constexpr uint64_t kMinOfflineSeconds = 10;
 
 // As in Git, a redirect must keep the part of the URL that follows the repository.
 std::optional<std::string> find_redirect_url(const net::ResponseStream& response,
@@ -40,6 +43,7 @@ ResponseKind get_response_kind(const RemoteRequest& request) {
 
 Remote::Attempt::~Attempt() {
   response_.reset();  // The next request may use its connection.
+  remote_.sent_write_count += !request_.is_idempotent && may_have_effect_ ? 1 : 0;
   release_bulk_slot();
   remote_.nodes.release(node_);
 }
@@ -113,13 +117,16 @@ void Remote::Attempt::open(const RemoteRequest& request, Milliseconds stall_time
     throw;
   }
   is_reachable_ = true;
-  may_have_effect_ = !net::is_refusal_status(response_->get_status());
   last_progress_time_ = Clock::now();
   remote_.last_response_time = Clock::now();
   remote_.set_silent(node_, false);
   if (const std::optional<Clock::duration> time = response_->find_round_trip_time()) {
     remote_.record_round_trip_time(*time);
   }
+  offline_seconds_ =
+      parse_unsigned(response_->get_headers().find(net::kOfflineHeader).value_or(""));
+  remote_.offline_nodes.record_response(node_, is_site_offline());
+  may_have_effect_ = !net::is_refusal_status(response_->get_status()) && !is_site_offline();
   if (response_->get_headers().find(wire::kBusyHeader)) {
     is_node_busy_ = true;
     remote_.nodes.mark_busy(node_);
@@ -182,6 +189,11 @@ std::optional<FailureKind> Remote::Attempt::classify_failure(const Error& error)
                             : code == ErrorCode::unavailable || code == ErrorCode::corruption;
   if (!can_pass) {
     return std::nullopt;
+  }
+  // A longer timeout than the default is a request to wait through outages.
+  if (is_refused_ && code == ErrorCode::unavailable && offline_seconds_ >= kMinOfflineSeconds &&
+      remote_.options.retry_timeout <= kDefaultRetryTimeout) {
+    return FailureKind::offline;
   }
   if (is_reachable_) {
     return FailureKind::failed;

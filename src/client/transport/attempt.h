@@ -67,6 +67,8 @@ class Remote::Attempt final : public Source {
   bool is_refused() const { return is_refused_; }
   // Whether the node may have received the request, and no status proves that it has no effect.
   bool may_have_effect() const { return may_have_effect_; }
+  // Whether the response says that the node's site is offline.
+  bool is_site_offline() const { return offline_seconds_.has_value(); }
   // Whether the refusal says that the node's queue serves other requests.
   bool is_queue_advancing() const { return is_queue_advancing_; }
   // The repository's new URL, if the node refused with a redirect.
@@ -106,6 +108,7 @@ class Remote::Attempt final : public Source {
   bool is_site_bound_ = false;
   SyncStart sync_start_;
   bool has_other_history_ = false;
+  std::optional<uint64_t> offline_seconds_;  // Of net::kOfflineHeader.
   std::optional<std::string> redirect_url_;
 };
 

@@ -395,7 +395,9 @@ void Remote::run_with_retries(const RemoteRequest& request, absl::FunctionRef<vo
       if (redirect_token.stop_requested()) {
         continue;
       }
-      state_->mark_failed(*node, error.get_code());
+      if (!attempt.is_site_offline()) {  // Otherwise it is still the best node for content.
+        state_->mark_failed(*node, error.get_code());
+      }
       if (error.get_code() == ErrorCode::overloaded && download.is_bulk) {
         state_->nodes.record_queue_length(*node, SIZE_MAX);
       }
@@ -427,6 +429,8 @@ std::optional<NodeIndex> Remote::acquire_node(const RemoteRequest& request,
                                               bool is_bulk, bool is_site_bound) {
   std::vector<NodeIndex> excluded = list_excluded_nodes(state_->nodes, request);
   std::ranges::copy(policy.get_failed_nodes(), std::back_inserter(excluded));
+  std::ranges::copy(state_->offline_nodes.list_unreachable_nodes(state_->directory),
+                    std::back_inserter(excluded));
   if (is_site_bound) {
     std::ranges::copy(state_->list_other_site_nodes(), std::back_inserter(excluded));
   }
@@ -485,6 +489,7 @@ RemoteStatistics& RemoteStatistics::operator+=(const RemoteStatistics& other) {
   request_count += other.request_count;
   retry_count += other.retry_count;
   hedge_count += other.hedge_count;
+  sent_write_count += other.sent_write_count;
   sent_bytes += other.sent_bytes;
   received_bytes += other.received_bytes;
   peer_received_bytes += other.peer_received_bytes;
@@ -495,6 +500,7 @@ RemoteStatistics Remote::get_statistics() const {
   return {.request_count = state_->request_count,
           .retry_count = state_->retry_count,
           .hedge_count = state_->hedge_count,
+          .sent_write_count = state_->sent_write_count,
           .sent_bytes = state_->sent_bytes,
           .received_bytes = state_->received_bytes};
 }

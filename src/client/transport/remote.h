@@ -21,7 +21,7 @@ struct RemoteOptions {
   NodeDirectoryOptions nodes;
   bool follows_redirects = true;
   // How long one request is retried while nodes answer but are busy or have no quorum.
-  Milliseconds retry_timeout = std::chrono::minutes(2);
+  Milliseconds retry_timeout = kDefaultRetryTimeout;
   net::HttpClientOptions http = {.proxy = std::nullopt};
   bool needs_idle_node = false;  // If set, a busy node refuses every request.
   // Optional. Called from any thread, about once a second, while a request is queued on a node.
@@ -59,6 +59,7 @@ struct RemoteStatistics {
   uint64_t request_count = 0;  // Includes retries and hedges.
   uint64_t retry_count = 0;
   uint64_t hedge_count = 0;
+  uint64_t sent_write_count = 0;     // Copies of writes that may have had an effect.
   uint64_t sent_bytes = 0;           // Bodies only.
   uint64_t received_bytes = 0;       // From nodes.
   uint64_t peer_received_bytes = 0;  // From other hosts. A Remote leaves it zero.

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "client/transport/hedge_policy.h"
+#include "client/transport/offline_nodes.h"
 #include "client/transport/remote.h"
 #include "client/transport/sync_timer.h"
 
@@ -40,6 +41,7 @@ struct Remote::State {
   NodeSet& nodes = directory.get_nodes();
   HedgePolicy hedge_policy;
   SiteObserver site;
+  OfflineNodes offline_nodes;
   SyncTimer sync_timer;
   std::atomic<Clock::time_point> last_response_time = Clock::time_point::min();
   std::atomic<bool> has_entry_history = false;  // The entry node has shown which history it serves.
@@ -53,6 +55,7 @@ struct Remote::State {
   std::atomic<uint64_t> request_count = 0;
   std::atomic<uint64_t> retry_count = 0;
   std::atomic<uint64_t> hedge_count = 0;
+  std::atomic<uint64_t> sent_write_count = 0;
   std::atomic<uint64_t> sent_bytes = 0;
   std::atomic<uint64_t> received_bytes = 0;
 };

@@ -47,8 +47,12 @@ void RetryPolicy::record_failure(NodeIndex node, const Error& error, FailureKind
   if (kind == FailureKind::untrusted) {
     trust_error_ = error;
   }
+  if (kind == FailureKind::offline) {
+    offline_error_ = error;
+  }
   failed_nodes_.push_back(node);
-  has_faulty_node_ |= kind == FailureKind::foreign || !is_outage(error.get_code());
+  has_faulty_node_ |=
+      kind == FailureKind::foreign || kind == FailureKind::offline || !is_outage(error.get_code());
   has_silent_node_ |= kind == FailureKind::silent;
   if (is_reachable || (!has_reachable_node_ && !has_foreign_node_)) {
     error_ = error;
@@ -66,6 +70,9 @@ void RetryPolicy::record_failure(NodeIndex node, const Error& error, FailureKind
 }
 
 Milliseconds RetryPolicy::finish_round() {
+  if (offline_error_ && !has_reachable_node_) {
+    throw Error(*offline_error_);
+  }
   if (trust_error_ && !has_reachable_node_) {
     throw Error(ErrorCode::permission_denied,
                 "{}. Check http.sslCAInfo, http.sslCert and the proxy settings of Git",
@@ -99,6 +106,7 @@ Milliseconds RetryPolicy::start_next_round() {
   has_busy_node_ = false;
   has_silent_node_ = false;
   has_foreign_node_ = false;
+  offline_error_.reset();
   retry_after_ = {};
   return delay;
 }

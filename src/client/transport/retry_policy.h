@@ -19,7 +19,10 @@ enum class FailureKind : uint8_t {
   silent,       // The connection or its TLS handshake timed out.
   untrusted,    // Its certificate, or the proxy's credentials, are wrong. Waiting cannot help.
   foreign,      // It serves another history, so the expected node is unreachable.
+  offline,      // Its site is offline. The request fails unless another node answers.
 };
+
+inline constexpr std::chrono::minutes kDefaultRetryTimeout{2};
 
 // Attempts come in rounds. Within a round each node is tried once, with no delay; between rounds
 // the request backs off. Not thread-safe.
@@ -80,6 +83,7 @@ class RetryPolicy {
   bool has_busy_node_ = false;
   bool has_silent_node_ = false;
   bool has_foreign_node_ = false;
+  std::optional<Error> offline_error_;
   Milliseconds retry_after_{0};
 };
 

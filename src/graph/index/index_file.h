@@ -19,6 +19,7 @@ class IndexFile {
   // Appends what `paths` and `graph` have gained since the last load() or save().
   void save(const storage::ObjectReader& reader, const PathTable& paths, const CommitGraph& graph);
 
+  const Path& get_path() const { return path_; }
   CommitPosition get_saved_commit_count() const { return saved_.commit_count; }
 
  private:

@@ -3,6 +3,7 @@
 #include <boost/beast/http/status.hpp>
 
 #include "net/delayed_response.h"
+#include "net/offline.h"
 #include "net/queue_progress.h"
 #include "net/server_timing.h"
 
@@ -19,8 +20,10 @@ constexpr size_t kReserveBytes = kKibibyte;
 Headers make_error_headers(const Error& error, const Headers& handler_headers) {
   Headers headers;
   set_error_headers(error, headers);
-  if (const auto value = handler_headers.find(kQueueAdvancingHeader)) {
-    headers.set(kQueueAdvancingHeader, *value);
+  for (const std::string_view name : {kQueueAdvancingHeader, kOfflineHeader}) {
+    if (const auto value = handler_headers.find(name)) {
+      headers.set(name, *value);
+    }
   }
   if (error.get_code() == ErrorCode::unauthenticated) {
     headers.set("WWW-Authenticate",

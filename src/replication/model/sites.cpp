@@ -101,6 +101,9 @@ proto::Site ChangeSite::apply(State& state) const {
   if (change.has_allows_peers()) {
     site.set_allows_peers(change.allows_peers());
   }
+  if (change.has_offline_read_ms()) {
+    site.set_offline_read_ms(change.offline_read_ms());
+  }
   if (!change.networks().empty()) {
     site.clear_networks();
   }

@@ -10,15 +10,23 @@ namespace weir::server {
 namespace {
 
 nlohmann::json describe_site(const proto::Site& site) {
-  return {{"name", site.name()},
-          {"networks", std::vector(site.networks().begin(), site.networks().end())},
-          {"peers", site.allows_peers()}};
+  nlohmann::json description = {
+      {"name", site.name()},
+      {"networks", std::vector(site.networks().begin(), site.networks().end())},
+      {"peers", site.allows_peers()}};
+  if (site.offline_read_ms() > 0) {
+    description["offline_reads"] = format_duration(Milliseconds(site.offline_read_ms()));
+  }
+  return description;
 }
 
-// Reads the optional fields `networks` and `peers`.
+// Reads the optional fields `networks`, `peers` and `offline_reads`.
 void parse_change(const nlohmann::json& body, proto::SiteChange& change) {
   for (const std::string& network : get_string_list_field(body, "networks")) {
     change.add_networks(network);
+  }
+  if (const std::optional<std::string> duration = find_string_field(body, "offline_reads")) {
+    change.set_offline_read_ms(parse_duration(*duration).count());
   }
   if (const nlohmann::json peers = body.value("peers", nlohmann::json()); peers.is_boolean()) {
     change.set_allows_peers(peers.get<bool>());

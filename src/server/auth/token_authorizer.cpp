@@ -5,6 +5,7 @@
 #include "replication/model/repositories.h"
 #include "server/auth/token_text.h"
 #include "server/http/credentials.h"
+#include "server/sites/offline_monitor.h"
 #include "util/text.h"
 
 namespace weir::server {
@@ -22,16 +23,19 @@ Scope get_required_scope(Access access) {
 }
 
 // Fills in the caller of `request`, or returns the refusal. A repository that does not exist is
-// refused like one that the token does not cover, so a refusal reveals no name.
+// refused like one that the token does not cover, so a refusal reveals no name. `offline_time`
+// replaces the cluster's time.
 std::optional<Error> check_token(const replication::State& state, replication::Replica& replica,
                                  std::string_view text, net::Request& request, Access access,
-                                 std::string_view repository_name) {
+                                 std::string_view repository_name,
+                                 std::optional<int64_t> offline_time = std::nullopt) {
   const std::optional<replication::Token> token = find_token_by_text(state, text);
   if (!token) {
     return Error(ErrorCode::unauthenticated, "the token is not valid, or has been revoked");
   }
-  if (token->expiry_unix_time <= static_cast<uint64_t>(replica.get_max_unix_time())) {
-    if (token->expiry_unix_time <= static_cast<uint64_t>(replica.get_unix_time())) {
+  if (token->expiry_unix_time <=
+      static_cast<uint64_t>(offline_time ? *offline_time : replica.get_max_unix_time())) {
+    if (offline_time || token->expiry_unix_time <= static_cast<uint64_t>(replica.get_unix_time())) {
       return Error(ErrorCode::unauthenticated, "token {} has expired", token->id);
     }
     return Error(ErrorCode::unavailable,
@@ -55,8 +59,10 @@ std::optional<Error> check_token(const replication::State& state, replication::R
 
 }  // namespace
 
-TokenAuthorizer::TokenAuthorizer(replication::Replica& replica)
-    : replica_(replica), refresh_task_("token refresh", kRefreshInterval, [this](const auto&) {
+TokenAuthorizer::TokenAuthorizer(replication::Replica& replica, OfflineMonitor& offline)
+    : replica_(replica),
+      offline_(offline),
+      refresh_task_("token refresh", kRefreshInterval, [this](const auto&) {
         try {
           read_current_state(kRefreshInterval);
         } catch (const Error& error) {
@@ -98,11 +104,30 @@ void TokenAuthorizer::authorize(net::Request& request, Access access, std::strin
       !check_token(*replica_.get_state(), replica_, text, request, access, repository)) {
     return;
   }
+  if (access == Access::read && !is_state_recent() &&
+      try_authorize_offline(text, request, repository)) {
+    return;
+  }
   const replication::StatePtr state = read_current_state(replication::kDefaultTimeout);
   if (const std::optional<Error> refusal =
           check_token(*state, replica_, text, request, access, repository)) {
     throw Error(*refusal);
   }
+}
+
+bool TokenAuthorizer::try_authorize_offline(std::string_view text, net::Request& request,
+                                            std::string_view repository) {
+  const std::optional<int64_t> time = offline_.wait_for_offline_read_time();
+  if (!time) {
+    return false;
+  }
+  // The token may be newer than the state, and a client erases one that is called invalid.
+  if (const std::optional<Error> refusal = check_token(*replica_.get_state(), replica_, text,
+                                                       request, Access::read, repository, time)) {
+    throw Error(ErrorCode::unavailable,
+                "this node's site is offline, and as far as the node knows, {}", refusal->what());
+  }
+  return true;
 }
 
 void TokenAuthorizer::confirm_push_token(const replication::State& state,

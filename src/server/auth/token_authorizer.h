@@ -6,6 +6,8 @@
 // current now, so a new token works on every node at once. A voter grants a change that needs write
 // or admin scope only from such a state too. For a push, that is the handler's job
 // (confirm_push_token()), since it has to send keepalives while it waits for the state.
+//
+// The one exception is a read in a site with offline reads (server/sites/offline_monitor.h).
 
 #pragma once
 
@@ -18,13 +20,15 @@
 
 namespace weir::server {
 
+class OfflineMonitor;
+
 // Thread-safe.
 class TokenAuthorizer {
  public:
   static constexpr std::chrono::seconds kMaxStateAge{4};
 
-  // `replica` must outlive it.
-  explicit TokenAuthorizer(replication::Replica& replica);
+  // The arguments must outlive it.
+  TokenAuthorizer(replication::Replica& replica, OfflineMonitor& offline);
 
   // Has the contract of Authorizer.
   void authorize(net::Request& request, Access access, std::string_view repository);
@@ -37,8 +41,12 @@ class TokenAuthorizer {
  private:
   replication::StatePtr read_current_state(Milliseconds timeout);
   bool is_state_recent() const;
+  // Returns false unless this node serves reads while its site is offline.
+  bool try_authorize_offline(std::string_view text, net::Request& request,
+                             std::string_view repository);
 
   replication::Replica& replica_;
+  OfflineMonitor& offline_;
   mutable std::mutex mutex_;
   // Since the start of the latest read barrier that succeeded. Guarded by `mutex_`.
   std::optional<AgeTimer> barrier_timer_;

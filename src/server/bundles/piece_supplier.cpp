@@ -34,6 +34,7 @@ ServablePiece ServablePiece::open(Repository& repository, Bytes key) {
 PieceSupplier::PieceSupplier(PieceStore& store, SliceCaches& caches, PeerClient& peers,
                              Metrics& metrics)
     : store_(store),
+      caches_(caches),
       peers_(peers),
       builder_(caches, metrics),
       built_bytes_(add_source_counter(metrics, "build")),
@@ -69,7 +70,15 @@ PieceContent PieceSupplier::load_piece(const ServablePiece& request) {
   if (content) {
     return std::move(*content);
   }
-  content = try_copy_piece(repository, key);
+  const auto list_blobs = [&] {
+    TreeDiffer differ(request.repository.get_id(), request.reader, caches_.diffs);
+    return std::holds_alternative<TreePieceKey>(request.parsed_key.source)
+               ? std::vector<ChangedBlob>()
+               : request.parsed_key.list_blobs(request.reader, differ);
+  };
+  if (!caches_.filler.prefers_stored_entries(repository, reader, list_blobs)) {
+    content = try_copy_piece(repository, key);
+  }
   if (!content) {
     content.emplace(builder_.build_piece(repository, reader, parsed_key));
     built_bytes_.Increment(static_cast<double>(content->get_size()));

@@ -47,6 +47,7 @@ class PieceSupplier {
   std::optional<PieceContent> try_copy_piece(const Repository& repository, ByteView key);
 
   PieceStore& store_;
+  SliceCaches& caches_;
   PeerClient& peers_;
   PieceBuilder builder_;
   SingleFlight<std::pair<replication::RepositoryId, Bytes>, PieceContent> loads_;

@@ -1,5 +1,6 @@
 #include "server/durability/segment_fetcher.h"
 
+#include "server/durability/history_index_copy.h"
 #include "server/edge/cached_range_reader.h"
 #include "server/peer/chunk_query.pb.h"
 #include "server/peer/segment_protocol.h"
@@ -43,6 +44,17 @@ std::vector<storage::SegmentId> SegmentFetcher::find_chunk_segments(
   peers_.try_peers(peers_.list_voters(compute_checksum(body)),
                    fmt::format("the segments of {} chunks", chunk_ids.size()), ask);
   return segment_ids;
+}
+
+void SegmentFetcher::copy_history_index(replication::RepositoryId repository_id, const Path& path) {
+  download_history_index(peers_, repository_id, path);
+}
+
+void SegmentFetcher::handle_removed_segments(replication::RepositoryId repository_id,
+                                             std::span<const storage::SegmentPointer> segments) {
+  if (edge_cache_ != nullptr) {
+    edge_cache_->report_removed_segments(repository_id, segments);
+  }
 }
 
 std::shared_ptr<storage::RemoteRangeReader> SegmentFetcher::make_range_reader(

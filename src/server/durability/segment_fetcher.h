@@ -23,6 +23,11 @@ class SegmentFetcher final : public SegmentSupplier {
   std::vector<storage::SegmentId> find_chunk_segments(
       replication::RepositoryId repository_id, std::span<const git::ObjectId> chunk_ids) override;
 
+  void copy_history_index(replication::RepositoryId repository_id, const Path& path) override;
+
+  void handle_removed_segments(replication::RepositoryId repository_id,
+                               std::span<const storage::SegmentPointer> segments) override;
+
   std::shared_ptr<storage::RemoteRangeReader> make_range_reader(
       replication::RepositoryId repository_id) override;
 

@@ -46,6 +46,12 @@ DiskCache::ByteSet DiskCache::get_cached_bytes(const std::string& key) {
   return block == nullptr ? ByteSet() : block->cached_bytes;
 }
 
+bool DiskCache::has_range(const std::string& key, Interval range) {
+  const std::scoped_lock lock(mutex_);
+  const Block* block = touch_block(key);
+  return block != nullptr && contains(block->cached_bytes, range);
+}
+
 bool DiskCache::try_read(const std::string& key, uint32_t offset, MutableByteView buffer) {
   try {
     std::unique_lock lock(mutex_);

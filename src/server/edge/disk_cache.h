@@ -28,6 +28,7 @@ class DiskCache {
 
   // A key must be usable in a file name.
   ByteSet get_cached_bytes(const std::string& key);
+  bool has_range(const std::string& key, Interval range);
   // Returns false unless all of the range is cached.
   bool try_read(const std::string& key, uint32_t offset, MutableByteView buffer);
   void write(const std::string& key, uint32_t offset, ByteView data);

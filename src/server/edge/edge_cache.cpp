@@ -6,6 +6,7 @@
 
 #include "server/peer/segment_protocol.h"
 #include "util/blocking.h"
+#include "util/codec.h"
 #include "util/outage.h"
 
 namespace weir::server {
@@ -17,14 +18,32 @@ constexpr size_t kMaxParallelBatchCount = 16;
 constexpr uint64_t kTargetBatchBytes = kMebibyte;
 constexpr uint64_t kMaxPrefetchedRunBytes = 16 * kMebibyte;
 constexpr uint64_t kMaxPrefetchBytes = 256 * kMebibyte;
+constexpr size_t kValueHeaderBytes = 3 * sizeof(uint64_t);
+
+Bytes encode_value_header(uint64_t size_bytes, uint64_t checksum) {
+  Bytes header;
+  Encoder encoder(header);
+  encoder.write_fixed(size_bytes);
+  encoder.write_fixed(checksum);
+  encoder.write_fixed(compute_checksum(header));
+  return header;
+}
 
 prometheus::Counter& add_fill_counter(Metrics& metrics, const std::string& source) {
   return metrics.add_counter("weir_edge_cache_filled_bytes_total",
                              "Bytes that this edge fetched into its cache", {{"source", source}});
 }
 
+std::string make_key_prefix(const SegmentAddress& segment) {
+  return fmt::format("{}-{}", segment.repository_id, segment.id);
+}
+
+std::string make_block_key(std::string_view prefix, uint64_t block_index) {
+  return fmt::format("{}-{}", prefix, block_index);
+}
+
 std::string make_block_key(const SegmentAddress& segment, uint64_t block_index) {
-  return fmt::format("{}-{}-{}", segment.repository_id, segment.id, block_index);
+  return make_block_key(make_key_prefix(segment), block_index);
 }
 
 // Calls `visit` with the index of each block that `range` touches, and the part in that block.
@@ -78,13 +97,18 @@ EdgeCache::EdgeCache(const Path& directory, uint64_t capacity_bytes, PeerClient&
 }
 
 bool EdgeCache::try_read(const SegmentAddress& segment, uint64_t offset, MutableByteView buffer) {
+  const bool is_hit = read_blocks(make_key_prefix(segment), offset, buffer);
+  hit_count_.Increment(is_hit ? 1 : 0);
+  return is_hit;
+}
+
+bool EdgeCache::read_blocks(std::string_view prefix, uint64_t offset, MutableByteView buffer) {
   bool is_hit = true;
   visit_blocks({offset, buffer.size()}, [&](uint64_t index, DiskCache::Interval part) {
-    is_hit = is_hit && files_.try_read(make_block_key(segment, index), part.lower(),
+    is_hit = is_hit && files_.try_read(make_block_key(prefix, index), part.lower(),
                                        buffer.subspan((index * kBlockBytes) + part.lower() - offset,
                                                       length(part)));
   });
-  hit_count_.Increment(is_hit ? 1 : 0);
   return is_hit;
 }
 
@@ -154,9 +178,79 @@ uint64_t EdgeCache::measure_cached_run(const SegmentAddress& segment, uint64_t o
   return std::min(offset - begin, max_bytes);
 }
 
+bool EdgeCache::contains(const SegmentAddress& segment, SegmentRange range) {
+  bool is_cached = true;
+  visit_blocks(range, [&](uint64_t index, DiskCache::Interval part) {
+    is_cached = is_cached && files_.has_range(make_block_key(segment, index), part);
+  });
+  return is_cached;
+}
+
+uint64_t EdgeCache::count_missing_bytes(replication::RepositoryId repository_id,
+                                        std::span<const storage::EntryLocation> entries) {
+  std::vector<BlockBytes> blocks;
+  for (const auto& [segment, indexes] : collect_remote_entries(entries)) {
+    split_into_blocks({repository_id, segment->get_id()}, list_runs(segment->get_table(), indexes),
+                      blocks);
+  }
+  uint64_t byte_count = 0;
+  for (const BlockBytes& block : blocks) {
+    byte_count += length(block.bytes - files_.get_cached_bytes(block.key));
+  }
+  return byte_count;
+}
+
+void EdgeCache::erase_segment(const SegmentAddress& segment, uint64_t size_bytes) {
+  visit_blocks({0, size_bytes}, [&](uint64_t index, DiskCache::Interval /*part*/) {
+    files_.erase(make_block_key(segment, index));
+  });
+}
+
+// A value follows its size, its checksum and the checksum of those two.
+std::optional<Bytes> EdgeCache::find_value(const std::string& key) {
+  Bytes header(kValueHeaderBytes, '\0');
+  if (!read_blocks(key, 0, header)) {
+    return std::nullopt;
+  }
+  Decoder decoder(header, "cached value");
+  const auto size_bytes = decoder.read_fixed<uint64_t>();
+  const auto checksum = decoder.read_fixed<uint64_t>();
+  if (header != encode_value_header(size_bytes, checksum)) {
+    return std::nullopt;
+  }
+  Bytes value(size_bytes, '\0');
+  const bool is_intact =
+      read_blocks(key, header.size(), value) && compute_checksum(value) == checksum;
+  return is_intact ? std::optional(std::move(value)) : std::nullopt;
+}
+
+void EdgeCache::store_value(const std::string& key, ByteView value) {
+  write_blocks(key, 0, encode_value_header(value.size(), compute_checksum(value)));
+  write_blocks(key, kValueHeaderBytes, value);
+}
+
+void EdgeCache::set_removal_listener(RemovalListener listener) {
+  const std::scoped_lock lock(listener_mutex_);
+  removal_listener_ = std::move(listener);
+}
+
+void EdgeCache::report_removed_segments(replication::RepositoryId repository_id,
+                                        std::span<const storage::SegmentPointer> segments) {
+  const std::scoped_lock lock(listener_mutex_);
+  for (const storage::SegmentPointer& segment : segments) {
+    if (removal_listener_ && segment->get_info().tail_offset > 0) {
+      removal_listener_(repository_id, segment);
+    }
+  }
+}
+
 void EdgeCache::store(const SegmentAddress& segment, uint64_t offset, ByteView data) {
+  write_blocks(make_key_prefix(segment), offset, data);
+}
+
+void EdgeCache::write_blocks(std::string_view prefix, uint64_t offset, ByteView data) {
   visit_blocks({offset, data.size()}, [&](uint64_t index, DiskCache::Interval part) {
-    files_.write(make_block_key(segment, index), part.lower(),
+    files_.write(make_block_key(prefix, index), part.lower(),
                  data.substr((index * kBlockBytes) + part.lower() - offset, length(part)));
   });
 }

@@ -20,9 +20,10 @@ struct SegmentAddress {
 // An edge's cache of the bytes of segments. It holds exactly the ranges that were asked for, and
 // verifies none of them. Thread-safe.
 //
-// Each megabyte of a segment belongs to the edge that ranks highest for it. A miss goes to that
-// edge, and only that edge asks a voter, so the voters send each byte once however many edges there
-// are. Concurrent misses share one fill. A method that fills throws unavailable if no node answers.
+// Each megabyte of a segment belongs to the edge of a site that ranks highest for it. A miss goes
+// to that edge, and only that edge asks a voter, so the voters send each byte once however many
+// edges there are. Concurrent misses share one fill. A method that fills throws unavailable if no
+// node answers.
 class EdgeCache {
  public:
   // `peers` must outlive the cache.
@@ -45,8 +46,27 @@ class EdgeCache {
   // The length of the cached run that ends at `offset`, up to `max_bytes`.
   uint64_t measure_cached_run(const SegmentAddress& segment, uint64_t offset, uint64_t max_bytes);
 
-  // Replaces bytes that proved to be damaged.
+  bool contains(const SegmentAddress& segment, SegmentRange range);
+  uint64_t get_capacity_bytes() const { return files_.get_capacity_bytes(); }
+  // What a read of `entries`, with their delta bases, would fill.
+  uint64_t count_missing_bytes(replication::RepositoryId repository_id,
+                               std::span<const storage::EntryLocation> entries);
+
+  // Adds bytes, or replaces those that proved to be damaged.
   void store(const SegmentAddress& segment, uint64_t offset, ByteView data);
+  void erase_segment(const SegmentAddress& segment, uint64_t size_bytes);
+
+  // Values of any size that share the cache's space, with a checksum. A key must be usable in a
+  // file name.
+  std::optional<Bytes> find_value(const std::string& key);
+  void store_value(const std::string& key, ByteView value);
+
+  // The listener gets each of the reported segments that has blobs or chunks. It must not block.
+  using RemovalListener =
+      std::function<void(replication::RepositoryId, const storage::SegmentPointer&)>;
+  void set_removal_listener(RemovalListener listener);
+  void report_removed_segments(replication::RepositoryId repository_id,
+                               std::span<const storage::SegmentPointer> segments);
 
  private:
   // Some bytes of one block.
@@ -75,10 +95,15 @@ class EdgeCache {
   std::vector<BlockBytes> fill_batch(Batch batch, const ValueVisitor& visit);
   void download_ranges(const SegmentAddress& segment, const std::vector<Peer>& sources,
                        std::span<const SegmentRange> ranges, const ValueVisitor& visit);
+  // These take the prefix of the keys of a segment's or a value's blocks.
+  bool read_blocks(std::string_view prefix, uint64_t offset, MutableByteView buffer);
+  void write_blocks(std::string_view prefix, uint64_t offset, ByteView data);
   std::vector<Peer> list_sources(const std::string& block_key) const;
 
   DiskCache files_;
   PeerClient& peers_;
+  std::mutex listener_mutex_;  // Guards the next field, and is held during its calls.
+  RemovalListener removal_listener_;
   std::mutex mutex_;                                                  // Guards `fills_`.
   absl::flat_hash_map<std::string, std::shared_future<void>> fills_;  // In progress, by block key.
   prometheus::Counter& hit_count_;

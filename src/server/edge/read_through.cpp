@@ -72,8 +72,11 @@ bool try_serve_locally(const net::Handler& handler, net::Request& request,
 
 }  // namespace
 
-ReadThrough::ReadThrough(RepositoryRegistry& repositories, Metrics& metrics)
+ReadThrough::ReadThrough(RepositoryRegistry& repositories, EdgeCache& cache, PeerClient& peers,
+                         AdmissionController& admission, Metrics& metrics)
     : repositories_(repositories),
+      peers_(peers),
+      shared_responses_(cache, peers, admission),
       request_count_(
           metrics.add_counter("weir_edge_read_through_requests_total",
                               "Reads that a voter answered while this edge was loading")) {}
@@ -81,10 +84,12 @@ ReadThrough::ReadThrough(RepositoryRegistry& repositories, Metrics& metrics)
 void ReadThrough::wrap_routes(std::span<Route> routes, WriteForwarder& forwarder) {
   for (Route& route : routes) {
     if (reads_objects(route)) {
-      const net::Handler forward =
-          route.pattern == kUploadPackPattern
-              ? net::Handler(std::bind_front(relay_fetch, std::ref(forwarder)))
-              : std::bind_front(&WriteForwarder::forward_to_voter, &forwarder);
+      net::Handler forward = std::bind_front(&WriteForwarder::forward_to_voter, &forwarder);
+      if (route.pattern == kUploadPackPattern) {
+        forward = std::bind_front(relay_fetch, std::ref(forwarder));
+      } else if (SharedResponses::is_shareable(route.pattern)) {
+        forward = std::bind_front(&ReadThrough::forward_shareable_read, this, std::ref(forwarder));
+      }
       route.handler = [this, forward, local = std::move(route.handler)](net::Request& request,
                                                                         net::Response& response) {
         if (is_needed(request) || !try_serve_locally(local, request, response)) {
@@ -93,6 +98,20 @@ void ReadThrough::wrap_routes(std::span<Route> routes, WriteForwarder& forwarder
         }
       };
     }
+  }
+}
+
+void ReadThrough::forward_shareable_read(WriteForwarder& forwarder, net::Request& request,
+                                         net::Response& response) {
+  if (!peers_.is_remote()) {
+    forwarder.forward_to_voter(request, response);
+    return;
+  }
+  const Bytes body = request.read_body(wire::kMaxRequestBytes);
+  if (!shared_responses_.try_send(*repositories_.get_repository(request), request, body,
+                                  response)) {
+    MemorySource source(body);
+    forwarder.forward_body(/*needs_disk_space=*/false, request, source, response);
   }
 }
 

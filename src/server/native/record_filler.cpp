@@ -26,6 +26,16 @@ std::vector<Bytes> split_records(ByteView message, std::span<const ChangedBlob> 
   return records;
 }
 
+void add_entries(const storage::ObjectReader& reader, const ChangedBlob& blob,
+                 std::vector<storage::EntryLocation>& entries) {
+  for (const git::ObjectId& id : {blob.id, blob.base_id}) {
+    const std::optional<storage::Ordinal> ordinal = reader.find(id);
+    if (ordinal && reader.get_size(*ordinal) < wire::kLargeBlobBytes) {
+      entries.push_back(reader.locate(*ordinal));
+    }
+  }
+}
+
 prometheus::Counter& add_fill_counter(Metrics& metrics, const std::string& source) {
   return metrics.add_counter("weir_native_records_filled_bytes_total",
                              "Bytes of records that this edge fetched", {{"source", source}});
@@ -49,24 +59,38 @@ void RecordFiller::fill_records(const Repository& repository, const storage::Obj
   }
   try {
     const auto fetch = [&](auto missing) { return fetch_records(repository, missing, affinity); };
-    skip_if_unreadable([&] { records_.insert_missing_deltas(repository.get_id(), blobs, fetch); });
+    if (!prefers_stored_entries(repository, reader,
+                                [&] { return std::vector(blobs.begin(), blobs.end()); })) {
+      skip_if_unreadable(
+          [&] { records_.insert_missing_deltas(repository.get_id(), blobs, fetch); });
+    }
   } catch (const Error& error) {
     spdlog::debug("cannot fill records: {}", error.what());
   }
   std::vector<storage::EntryLocation> entries;
   for (const ChangedBlob& blob : blobs) {
-    if (records_.contains(repository.get_id(), blob)) {
-      continue;
-    }
-    for (const git::ObjectId& id : {blob.id, blob.base_id}) {
-      const std::optional<storage::Ordinal> ordinal = reader.find(id);
-      if (ordinal && reader.get_size(*ordinal) < wire::kLargeBlobBytes) {
-        entries.push_back(reader.locate(*ordinal));
-      }
+    if (!records_.contains(repository.get_id(), blob)) {
+      add_entries(reader, blob, entries);
     }
   }
   // A read that fails is ignored here, since it may affect only the delta bases.
   skip_if_unreadable([&] { edge_cache_->prefetch_entries(repository.get_id(), entries); });
+}
+
+bool RecordFiller::prefers_stored_entries(
+    const Repository& repository, const storage::ObjectReader& reader,
+    absl::FunctionRef<std::vector<ChangedBlob>()> list_blobs) const {
+  if (edge_cache_ == nullptr || !peers_.is_remote()) {
+    return false;
+  }
+  if (peers_.has_offline_reads()) {
+    return true;
+  }
+  std::vector<storage::EntryLocation> entries;
+  for (const ChangedBlob& blob : list_blobs()) {
+    add_entries(reader, blob, entries);
+  }
+  return edge_cache_->count_missing_bytes(repository.get_id(), entries) == 0;
 }
 
 std::vector<Bytes> RecordFiller::fetch_records(const Repository& repository,

@@ -25,6 +25,12 @@ class RecordFiller {
   void fill_records(const Repository& repository, const storage::ObjectReader& reader,
                     std::span<const ChangedBlob> blobs, std::optional<uint64_t> affinity);
 
+  // Whether this edge computes the records of `blobs` from their stored entries, and takes none
+  // from a voter. A remote edge does if it has those entries, and always in a site with offline
+  // reads, since only stored entries can answer every later request.
+  bool prefers_stored_entries(const Repository& repository, const storage::ObjectReader& reader,
+                              absl::FunctionRef<std::vector<ChangedBlob>()> list_blobs) const;
+
  private:
   // Returns the records of a non-empty prefix of `blobs`.
   std::vector<Bytes> fetch_records(const Repository& repository, std::span<const ChangedBlob> blobs,

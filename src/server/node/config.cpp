@@ -10,6 +10,7 @@
 #include "platform/threads.h"
 #include "replication/etcd/etcd_process.h"
 #include "server/node/config_table.h"
+#include "server/node/preload_config.h"
 #include "server/node/sign_in_config.h"
 #include "util/text.h"
 
@@ -357,6 +358,7 @@ NodeConfig parse_node_config(const Path& path, std::string_view text) {
   read_limits(table, config);
   read_logging(table, config.log);
   config.sign_in = read_sign_in_options(table);
+  config.preload = read_preload_options(table, config.replica.self.role == replication::Role::edge);
   table.read_flag("no_auth", config.is_authentication_disabled);
   table.read_parsed_list("trusted_proxies", config.trusted_proxies, net::IpNetwork::parse);
   table.read_duration("drain_timeout", config.drain_timeout);

@@ -7,6 +7,7 @@
 #include "server/auth/sign_in/sign_in_options.h"
 #include "server/http/admission.h"
 #include "server/node/logging.h"
+#include "server/preload/preload_options.h"
 #include "server/tier/tier_options.h"
 #include "storage/ingest/ingest_options.h"
 #include "storage/segment/storage_caches.h"
@@ -39,6 +40,7 @@ struct NodeConfig {
   StorageConfig storage;
   TierOptions object_store;
   SignInOptions sign_in;
+  PreloadOptions preload;
   uint64_t cache_memory_bytes = 0;  // For all caches together.
   storage::CacheOptions caches;
   storage::IngestLimits push_limits;

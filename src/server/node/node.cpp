@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "net/offline.h"
 #include "server/admin/backup_routes.h"
 #include "server/admin/member_routes.h"
 #include "server/admin/ref_routes.h"
@@ -12,6 +13,7 @@
 #include "server/admin/token_routes.h"
 #include "server/browse/routes.h"
 #include "server/durability/drain_notifier.h"
+#include "server/durability/history_index_copy.h"
 #include "server/durability/segment_routes.h"
 #include "server/edge/range_routes.h"
 #include "server/large_files/routes.h"
@@ -127,8 +129,9 @@ Node::Node(NodeConfig config)
       slice_caches_(config_.storage.slice_cache_bytes, peers_, edge_cache_.get(), metrics_),
       bundles_(config_.replica.data_directory / "bundles", config_.storage.bundle_cache_bytes,
                {repositories_, admission_, peers_, slice_caches_, disk_, metrics_}),
-      authorizer_(config_.is_authentication_disabled ? nullptr
-                                                     : std::make_unique<TokenAuthorizer>(replica_)),
+      authorizer_(config_.is_authentication_disabled
+                      ? nullptr
+                      : std::make_unique<TokenAuthorizer>(replica_, offline_)),
       dispatcher_(authorizer_
                       ? Authorizer(std::bind_front(&TokenAuthorizer::authorize, authorizer_.get()))
                       : authorize_everyone,
@@ -154,7 +157,7 @@ Node::Node(NodeConfig config)
                                          .tls = config_.replica.tls,
                                          .max_connection_count = config_.max_connection_count,
                                          .is_essential = is_essential_request},
-                  std::bind_front(&RequestDispatcher::handle_request, &dispatcher_));
+                  std::bind_front(&Node::handle_request, this));
   observe_http_server(metrics_, *server_);
   spdlog::info("weir {} serves as {} on {}", WEIR_VERSION, to_string(config_.replica.self.role),
                config_.listen_address.to_string());
@@ -229,6 +232,23 @@ void Node::repair_segments(const std::stop_token& stop_token) {
   }
 }
 
+void Node::handle_request(net::Request& request, net::Response& response) {
+  if (const std::optional<Milliseconds> duration = offline_.find_offline_duration()) {
+    response.headers.set(net::kOfflineHeader, std::to_string(*duration / std::chrono::seconds(1)));
+  }
+  dispatcher_.handle_request(request, response);
+}
+
+void Node::start_edge_services() {
+  read_through_.emplace(repositories_, *edge_cache_, peers_, admission_, metrics_)
+      .wrap_routes(router_.get_routes(), forwarder_);
+  cache_seeder_.emplace(*edge_cache_, repositories_, metrics_);
+  forwarder_.set_upload_listener(std::bind_front(&CacheSeeder::keep_upload, &*cache_seeder_));
+  if (!config_.preload.branches.empty()) {
+    preloader_.emplace(config_.preload, *edge_cache_, repositories_, metrics_);
+  }
+}
+
 void Node::register_routes() {
   for (replication::PeerEndpoint& endpoint : replica_.get_peer_endpoints()) {
     router_.add_route({endpoint.method, endpoint.path,
@@ -239,6 +259,7 @@ void Node::register_routes() {
   forwarder_.register_routes(router_, repositories_);
   register_probe_routes(router_, readiness_, metrics_);
   register_segment_routes(router_, repositories_, receiver_);
+  register_history_index_route(router_, repositories_);
   register_drain_route(router_, replica_, borrowers_);
   register_upload_pack_routes(router_,
                               {repositories_, admission_, edge_cache_.get(), slice_caches_.trees});
@@ -270,7 +291,7 @@ void Node::register_routes() {
   register_prefetch_routes(router_, {repositories_, admission_});
   register_browse_routes(router_, {repositories_, admission_, edge_cache_.get()});
   if (peers_.is_edge()) {
-    read_through_.emplace(repositories_, metrics_).wrap_routes(router_.get_routes(), forwarder_);
+    start_edge_services();
   }
   register_backup_routes(
       router_, {replica_, repositories_, admission_, disk_, replicator_, tier_.get(), forwarder_});

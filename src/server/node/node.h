@@ -16,10 +16,13 @@
 #include "server/node/config.h"
 #include "server/node/request_dispatcher.h"
 #include "server/peer/write_forwarder.h"
+#include "server/preload/cache_seeder.h"
+#include "server/preload/preloader.h"
 #include "server/push/push_service.h"
 #include "server/repository/recovery_point.h"
 #include "server/repository/scrubber.h"
 #include "server/repository/segment_repair.h"
+#include "server/sites/offline_monitor.h"
 #include "server/tier/tier.h"
 
 namespace weir::server {
@@ -44,6 +47,8 @@ class Node {
 
  private:
   void register_routes();
+  void handle_request(net::Request& request, net::Response& response);
+  void start_edge_services();
   std::unique_ptr<TierAccess> make_tier_access();
   std::unique_ptr<TierWorker> make_tier_worker();
   void remove_unneeded_files();
@@ -57,6 +62,7 @@ class Node {
   const DiskSpace disk_;
   replication::Replica replica_;
   NodeSites node_sites_{replica_};
+  OfflineMonitor offline_{replica_, node_sites_};
   PeerClient peers_;
   const std::unique_ptr<EdgeCache> edge_cache_;  // Null on a voter.
   SegmentFetcher fetcher_;
@@ -78,6 +84,8 @@ class Node {
   TailEvictor tail_evictor_;  // Used on an edge.
   PeriodicTask cleanup_task_;
   std::optional<ReadThrough> read_through_;  // Empty on a voter.
+  std::optional<CacheSeeder> cache_seeder_;  // Empty on a voter.
+  std::optional<Preloader> preloader_;       // Empty unless it is configured.
   Scrubber scrubber_;
   Maintainer maintainer_;
   OrphanImporter orphan_importer_{repositories_, replicator_, disk_};

@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "net/offline.h"
 #include "replication/log/barrier_count.h"
 #include "server/http/browser_session.h"
 #include "server/http/credentials.h"
@@ -134,6 +135,12 @@ void RequestDispatcher::invoke_route(const Route& route, net::Request& request,
     throw Error(ErrorCode::permission_denied, "an edge changes nothing without a user's token");
   }
   if (route.pattern.starts_with("/{repository}")) {
+    // The header tells the client that a write has had no effect.
+    if (response.headers.find(net::kOfflineHeader) &&
+        (route.needs_voter() || route.access == Access::write)) {
+      throw log_.find_offline_error().value_or(
+          Error(ErrorCode::unavailable, "this node's site has just been offline"));
+    }
     repository_request_count_.Increment(request.is_resumed ? 0 : 1);
     const std::shared_ptr<prometheus::Counter> source_bytes =
         sites_.start_response(request, response, admission_.is_busy());

@@ -57,6 +57,16 @@ bool PeerClient::is_remote() const {
   return sites_.get_map()->is_remote();
 }
 
+bool PeerClient::has_site() const {
+  return sites_.get_map()->get_own_site().has_value();
+}
+
+bool PeerClient::has_offline_reads() const {
+  const auto sites = sites_.get_map();
+  const std::optional<proto::Site>& site = sites->get_own_site();
+  return site && site->offline_read_ms() > 0;
+}
+
 std::vector<Peer> PeerClient::list_voters(uint64_t affinity) const {
   std::vector<Peer> voters = replica_.get_membership().list_voters();
   std::erase_if(voters, [&](const Peer& voter) { return voter.name == get_self().name; });
@@ -142,6 +152,10 @@ void PeerClient::try_peers(const std::vector<Peer>& peers, std::string_view subj
   RetrySchedule schedule(
       {.first_delay = 50ms, .max_delay = 1s, .stop_token = stop_source_.get_token()});
   for (int factor = 1;; factor = std::min(2 * factor, kMaxTimeoutFactor)) {
+    if (const std::optional<Error> offline_error = replica_.find_offline_error()) {
+      try_peers_offline(peers, subject, attempt, *offline_error);
+      return;
+    }
     std::vector<std::string> failures;
     bool is_transient = false;
     std::chrono::seconds outage_hint{0};
@@ -171,6 +185,25 @@ void PeerClient::try_peers(const std::vector<Peer>& peers, std::string_view subj
           .with_retry_after(outage_hint);
     }
   }
+}
+
+void PeerClient::try_peers_offline(const std::vector<Peer>& peers, std::string_view subject,
+                                   Attempt attempt, const Error& offline_error) {
+  for (const Peer& peer : peers) {
+    if (peer.role == replication::Role::voter && is_suspected(peer)) {
+      continue;
+    }
+    try {
+      attempt(peer, kFirstTimeouts);
+      return;
+    } catch (const Error& error) {
+      if (error.get_code() == ErrorCode::io_failure) {
+        throw;
+      }
+    }
+  }
+  throw Error(ErrorCode::unavailable, "no reachable peer supplied {}; {}", subject,
+              offline_error.what());
 }
 
 bool PeerClient::is_suspected(const Peer& peer) const {
@@ -223,14 +256,21 @@ bool PeerClient::probe_peer(const Peer& peer, Milliseconds timeout) {
 
 void PeerClient::probe_suspected_peers() {
   std::vector<Peer> peers = replica_.get_membership().members;
-  std::erase_if(peers, [&](const Peer& peer) { return !is_suspected(peer); });
+  // An offline node finds the unreachable voters before a request has to.
+  const bool is_offline = replica_.find_offline_error().has_value();
+  std::erase_if(peers, [&](const Peer& peer) {
+    return !is_suspected(peer) && !(is_offline && peer.role == replication::Role::voter);
+  });
   if (peers.empty()) {
     return;
   }
   run_on_threads(peers.size(), peers.size(), [&](size_t index) {
-    if (probe_peer(peers[index], kProbeTimeout)) {
-      const std::scoped_lock lock(mutex_);
+    const bool is_alive = probe_peer(peers[index], kProbeTimeout);
+    const std::scoped_lock lock(mutex_);
+    if (is_alive) {
       suspected_names_.erase(peers[index].name);
+    } else {
+      suspected_names_.insert(peers[index].name);
     }
   });
 }

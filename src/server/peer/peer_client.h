@@ -43,6 +43,9 @@ class PeerClient {
 
   // Whether this node is in a site that has no voter.
   bool is_remote() const;
+  bool has_site() const;
+  // Whether this node's site may have to serve from its caches alone.
+  bool has_offline_reads() const;
 
   // The other voters, in the rendezvous order of `affinity` that clients use too, with those of
   // other sites, then the slow and then the suspected ones last.
@@ -70,7 +73,8 @@ class PeerClient {
   // it starts again with longer timeouts. Throws unavailable, naming `subject` and each
   // peer's failure. An io_failure is taken to be local, and is rethrown at once. If a peer
   // reports an outage (util/outage.h), or is alive and exceeds the longest timeout, that round is
-  // the last and the error is an outage too.
+  // the last and the error is an outage too. While this node's site is offline, there is one
+  // round, without the suspected voters, and the error says so.
   using Attempt = absl::FunctionRef<void(const Peer& peer, const PeerTimeouts& timeouts)>;
   void try_peers(const std::vector<Peer>& peers, std::string_view subject, Attempt attempt);
 
@@ -84,6 +88,8 @@ class PeerClient {
   // Returns whether the peer answers within `timeout`. Concurrent calls share one probe.
   bool probe_peer(const Peer& peer, Milliseconds timeout);
   void probe_suspected_peers();
+  void try_peers_offline(const std::vector<Peer>& peers, std::string_view subject, Attempt attempt,
+                         const Error& offline_error);
 
   replication::Replica& replica_;
   const NodeSites& sites_;

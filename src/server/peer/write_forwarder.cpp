@@ -3,8 +3,10 @@
 #include <set>
 
 #include "server/peer/node_history.h"
+#include "server/peer/replayable_source.h"
 #include "server/repository/registry.h"
 #include "util/text.h"
+#include "wire/large_files.h"
 #include "wire/protocol.h"
 
 namespace weir::server {
@@ -238,17 +240,38 @@ void WriteForwarder::forward_to_voter(net::Request& request, net::Response& resp
 
 // A disconnect of the client is passed on to the voter, so that it grants no lock to a client that
 // has gone.
-void WriteForwarder::forward_request(bool needs_disk_space, net::Request& request,
-                                     net::Response& response) {
+void WriteForwarder::forward_body(bool needs_disk_space, const net::Request& request, Source& body,
+                                  net::Response& response) {
   const Peer voter = choose_voter(request, needs_disk_space).peer;
   response.check_client_connected();
   net::Headers headers;
   if (const auto value = request.headers.find(wire::kRepeatedHeader)) {
     headers.set(wire::kRepeatedHeader, *value);
   }
-  relay_response(*send(voter, request, request.body, std::move(headers), kForwardTimeouts,
+  relay_response(*send(voter, request, body, std::move(headers), kForwardTimeouts,
                        [&] { return response.is_client_connected(); }),
                  response);
+}
+
+void WriteForwarder::forward_request(bool needs_disk_space, net::Request& request,
+                                     net::Response& response) {
+  if (!request.path.ends_with(wire::kUploadChunksEndpoint) || !keeps_uploads()) {
+    forward_body(needs_disk_space, request, request.body, response);
+    return;
+  }
+  ReplayableSource upload(request.body, replica_.get_options().data_directory, disk_);
+  forward_body(needs_disk_space, request, upload, response);
+  if (response.status / 100 == 2) {
+    report_upload(request, UploadKind::chunks, upload);
+  }
+}
+
+void WriteForwarder::report_upload(const net::Request& request, UploadKind kind,
+                                   ReplayableSource& body) {
+  const auto repository_id = find_repository_id(request);
+  if (std::optional<File> copy = body.take_copy(); copy && repository_id && keeps_uploads()) {
+    upload_listener_(*repository_id, kind, std::move(*copy));
+  }
 }
 
 }  // namespace weir::server

@@ -8,7 +8,11 @@
 
 namespace weir::server {
 
+class ReplayableSource;
 class RepositoryRegistry;
+
+// The format of a request body that brings new objects.
+enum class UploadKind : uint8_t { push, chunks };
 
 struct WritableVoter {
   Peer peer;
@@ -37,6 +41,10 @@ class WriteForwarder {
   // Streams a request that creates no segment to a voter, with or without disk space.
   void forward_to_voter(net::Request& request, net::Response& response);
 
+  // Streams `request` with `body`, and the response back.
+  void forward_body(bool needs_disk_space, const net::Request& request, Source& body,
+                    net::Response& response);
+
   // Returns another voter that has just shown a quorum. One that cannot load the repository of
   // `request` is the last choice. Throws unavailable.
   WritableVoter choose_voter(const net::Request& request, bool needs_disk_space = true);
@@ -56,6 +64,12 @@ class WriteForwarder {
                                             const PeerTimeouts& timeouts,
                                             std::function<bool()> is_still_needed);
 
+  // If this node is in a site, `listener` gets the body of each upload that a voter has accepted.
+  // Call it before the first request.
+  using UploadListener = std::function<void(replication::RepositoryId, UploadKind, File body)>;
+  void set_upload_listener(UploadListener listener) { upload_listener_ = std::move(listener); }
+  void report_upload(const net::Request& request, UploadKind kind, ReplayableSource& body);
+
   // Adds the peer route through which other nodes ask whether this one can take a write.
   void register_routes(Router& router, RepositoryRegistry& repositories);
 
@@ -66,11 +80,13 @@ class WriteForwarder {
   // Throws a refusal if `request` has the header of guess_voter(), and this voter is no good
   // choice.
   void check_guess(const net::Request& request) const;
+  bool keeps_uploads() const { return upload_listener_ && peers_.has_site(); }
   void forward_request(bool needs_disk_space, net::Request& request, net::Response& response);
 
   replication::Replica& replica_;
   PeerClient& peers_;
   const DiskSpace& disk_;
+  UploadListener upload_listener_;
   RepositoryRegistry* repositories_ = nullptr;  // Set by register_routes().
   std::mutex mutex_;                            // Guards `refusing_voter_name_`.
   std::string refusing_voter_name_;

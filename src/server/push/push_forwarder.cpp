@@ -5,9 +5,9 @@
 
 #include "net/write_outcome.h"
 #include "platform/random.h"
+#include "server/peer/replayable_source.h"
 #include "server/push/push_reporter.h"
 #include "server/push/receive_pack_request.h"
-#include "server/push/replayable_source.h"
 #include "util/retry.h"
 #include "util/text.h"
 #include "wire/protocol.h"
@@ -126,6 +126,8 @@ void send_copies(WriteForwarder& forwarder, const PeerClient& peers, ReplayableS
         if (can_change_voter()) {
           throw Error(ErrorCode::unavailable, "voter {} has lost the quorum", voter.peer.name);
         }
+      } else {
+        forwarder.report_upload(request, UploadKind::push, body);
       }
       relay.get_output().write(report);
       return;

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
+#include "graph/history_index.h"
 #include "platform/threads.h"
 #include "replication/model/entry_deletions.h"
 #include "server/repository/repository.h"
@@ -21,6 +22,8 @@ constexpr uint64_t kMaxEagerSegmentBytes = kMebibyte;
 // This many segments are open at a time while they are indexed. If a voter has more segments of
 // chunks to index, as after the loss of its disk, it serves meanwhile.
 constexpr size_t kMaxOpenSegmentCount = 1024;
+// A smaller repository has too few commits for a saved history index.
+constexpr uint64_t kMinIndexCopyCatalogBytes = 32 * kKibibyte;
 
 SegmentId get_segment_id(const replication::SegmentRecord& record) {
   return SegmentId::from_bytes(record.id);
@@ -70,6 +73,13 @@ void Repository::apply_catalog(const replication::State& state) {
   replication::CatalogCursor catalog = get_applied_catalog();
   const replication::CatalogCursor::Changes changes = catalog.move_to(state);
   objects_.set_loader(weak_from_this());
+  // The index is first used once there are objects, so nothing has read its file yet.
+  if (applied_version_.last_segment_index == 0 &&
+      catalog.get_size_bytes() >= kMinIndexCopyCatalogBytes &&
+      objects_.open_reader().get_ordinal_limit() == 0 && !exists(history_->get_file_path()) &&
+      !find_local_segment(get_segment_id(changes.added.front()))) {
+    supplier_.copy_history_index(id_, history_->get_file_path());
+  }
   std::vector<SegmentPointer> opened;
   std::vector<SegmentId> unopened_ids;
   open_added_segments(changes.added, opened, unopened_ids);
@@ -78,6 +88,7 @@ void Repository::apply_catalog(const replication::State& state) {
   // Only this method writes `applied_version_`, so it reads it without the lock.
   objects_.apply_change({removed_ids, opened, unopened_ids,
                          list_deleted_entries(state, id_, applied_version_.last_segment_index)});
+  supplier_.handle_removed_segments(id_, retired);
 
   if (is_voter()) {
     std::vector<MissingSegments::Segment> added;

@@ -30,6 +30,14 @@ class SegmentSupplier {
     return store.read_unchecked_range(id, offset, length);
   }
 
+  // Stores a voter's file of the history index at `path`, if it can.
+  virtual void copy_history_index(replication::RepositoryId /*repository_id*/,
+                                  const Path& /*path*/) {}
+
+  // `segments` have just left the repository's catalog. It must not block.
+  virtual void handle_removed_segments(replication::RepositoryId /*repository_id*/,
+                                       std::span<const storage::SegmentPointer> /*segments*/) {}
+
   // Returns the reader for the absent and damaged bytes of a repository's segments.
   virtual std::shared_ptr<storage::RemoteRangeReader> make_range_reader(
       replication::RepositoryId repository_id) = 0;

@@ -38,6 +38,10 @@ class TieredSupplier final : public SegmentSupplier {
     return peers_.find_chunk_segments(repository_id, chunk_ids);
   }
 
+  void copy_history_index(replication::RepositoryId repository_id, const Path& path) override {
+    peers_.copy_history_index(repository_id, path);
+  }
+
   // The uploads for which a read has failed its check since the previous call.
   std::vector<proto::Upload> take_suspect_uploads();
 

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "net/offline.h"
+
 namespace weir::server::upload_pack {
 namespace {
 
@@ -83,7 +85,10 @@ void Exchange::write_bare_line(std::string_view line) {
 
 bool Exchange::try_report_error(const Error& error, bool can_client_fail_over) {
   if (is_server_failure(error.get_code())) {
-    const bool needs_status = can_client_fail_over || error.get_code() != ErrorCode::corruption;
+    // Git shows no message with a status.
+    const bool needs_message =
+        error.get_code() == ErrorCode::corruption || response_.headers.find(net::kOfflineHeader);
+    const bool needs_status = can_client_fail_over || !needs_message;
     if ((needs_status && response_.can_send_error()) || !response_.is_client_connected()) {
       return false;
     }

@@ -20,6 +20,7 @@ constexpr std::array kExamples = std::to_array<std::string_view>({
     "group revoke artists tools",
     "group delete artists",
     "site add farm --network 10.1.0.0/16 --peers",
+    "site add office --network 10.5.0.0/16 --offline-reads 8h",
     "site list",
     "site set farm --network 10.1.0.0/16 10.2.0.0/16",
     "site remove farm",

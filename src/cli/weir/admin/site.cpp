@@ -14,6 +14,7 @@ struct SiteOptions {
   std::string name;
   std::vector<std::string> networks;
   std::optional<bool> allows_peers;
+  std::optional<std::string> offline_reads;
 
   std::string make_path() const { return "sites/" + net::encode_url_component(name); }
 };
@@ -23,6 +24,9 @@ void change_site(const char* method, AdminClient& client, Console& console,
   nlohmann::json change = {{"networks", options.networks}};
   if (options.allows_peers) {
     change["peers"] = *options.allows_peers;
+  }
+  if (options.offline_reads) {
+    change["offline_reads"] = *options.offline_reads;
   }
   const nlohmann::json result = client.call(method, options.make_path(), change);
   console.print_result(result, format_sites(nlohmann::json::array({result})));
@@ -41,14 +45,14 @@ void remove_site(AdminClient& client, Console& console, const SiteOptions& optio
 }  // namespace
 
 std::string format_sites(const nlohmann::json& sites) {
-  std::vector<TableRow> rows = {{"SITE", "NETWORKS", "PEERS"}};
+  std::vector<TableRow> rows = {{"SITE", "NETWORKS", "PEERS", "OFFLINE READS"}};
   if (!sites.empty() && sites.front().contains("node_bytes")) {
     rows.front().emplace_back("RECEIVED");
   }
   for (const nlohmann::json& site : sites) {
     const std::vector<std::string> networks = site.at("networks");
     rows.push_back({site.at("name"), fmt::to_string(fmt::join(networks, " ")),
-                    site.at("peers") ? "yes" : "no"});
+                    site.at("peers") ? "yes" : "no", site.value("offline_reads", "no")});
     if (site.contains("node_bytes")) {
       rows.back().push_back(describe_host_share(site.at("node_bytes"), site.at("host_bytes")));
     }
@@ -70,6 +74,11 @@ void add_site_subcommand(CLI::App& admin, const AdminClientPointer& client, Cons
     add_name(command)->add_flag_function(
         "--peers,!--no-peers", [options](int64_t count) { options->allows_peers = count > 0; },
         "Let the site's hosts serve each other");
+    command
+        ->add_option("--offline-reads", options->offline_reads,
+                     "How long the site's nodes serve cached content without a quorum, which "
+                     "delays revocation there; 0s turns it off")
+        ->type_name("DURATION");
     return command->add_option("--network", options->networks, "All of the site's networks")
         ->type_name("CIDR")
         ->delimiter(',');

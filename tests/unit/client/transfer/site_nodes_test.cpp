@@ -1,6 +1,6 @@
 #include "client/transport/site_nodes.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "client/transport/retry_policy.h"
 
@@ -47,6 +47,19 @@ TEST(SiteWait, IncludesAStallAndLeavesHalfOfTheTimeoutToOtherSites) {
   RetryPolicy policy(20s);
   policy.record_failure(0, Error(ErrorCode::unavailable, "stalled"), FailureKind::failed, 11s);
   EXPECT_FALSE(policy.may_wait_for_site());
+}
+
+TEST(OfflineSite, EndsARequestUnlessAnotherNodeAnswers) {
+  const Error offline(ErrorCode::unavailable, "offline");
+  RetryPolicy policy(10min);
+  policy.record_failure(0, offline, FailureKind::offline);
+  policy.record_failure(1, Error(ErrorCode::overloaded, "busy"), FailureKind::failed);
+  policy.finish_round();
+
+  policy.record_failure(0, offline, FailureKind::offline);
+  policy.record_failure(1, Error(ErrorCode::unavailable, "timeout"), FailureKind::silent);
+  EXPECT_THAT([&] { policy.finish_round(); },
+              testing::ThrowsMessage<Error>(testing::StrEq("offline")));
 }
 
 }  // namespace

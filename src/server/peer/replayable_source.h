@@ -16,6 +16,8 @@ class ReplayableSource final : public Source {
   // Returns false if the copy was given up, or if `source` has failed.
   bool try_rewind();
   bool can_rewind() const { return copy_.has_value(); }
+  // Returns what has been read, at position 0, unless the copy was given up. No read may follow.
+  std::optional<File> take_copy() { return std::exchange(copy_, std::nullopt); }
 
  private:
   void append_to_copy(ByteView data);

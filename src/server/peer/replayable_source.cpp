@@ -1,4 +1,4 @@
-#include "server/push/replayable_source.h"
+#include "server/peer/replayable_source.h"
 
 #include <spdlog/spdlog.h>
 
@@ -45,7 +45,7 @@ void ReplayableSource::append_to_copy(ByteView data) {
   }
   try {
     disk_.check_free_space(data.size());
-    copy_->write(data);
+    copy_->write_at(copied_bytes_, data);
     copied_bytes_ += data.size();
   } catch (const Error& error) {
     spdlog::debug("keeping no copy of a request: {}", error.what());
