@@ -41,7 +41,24 @@ Two two-core VMs with 8 GB and 15 agents each, preset `full`. The file system is
   so one run each cannot separate the flush's variants from that noise. On [200 machines](storm-table.md#3000-agents) the last tenth hardly waited for its disks, and the floor took 5.0 to 5.1 CPU-seconds an agent with all of its bytes on the link.
 - New files cost more than they save. Delayed allocation would merge their writes, but freeing the old inodes took 16% of the samples and creating new ones 12%, and the machine was idle for 12%.
 
-Not tried: multi-buffer SHA-1, kernel TLS, `O_DIRECT`, and running a machine's agents one after another. Nobody but its author has tried to make this floor faster yet.
+Not tried: multi-buffer SHA-1, kernel TLS, and running a machine's agents one after another.
 
 ## A second author's attempt
 **Question.** Can the floor be made faster where it binds, with 15 cold trees on two cores? A quarter of those samples are page reclaim and writeback, which this machine's memory cannot show. Four agent machines.
+
+A model that had not written the floor tried five changes, each alone, in one storm of 60 agents, in this order and each with another merge. None was kept.
+
+| Floor | p50, s | Last, s | CPU-s for each agent | MB written | Write requests |
+|---|---|---|---|---|---|
+| Unchanged, on fresh trees | 26.3 | 34.6 | 3.48 | 632 | 23,900 |
+| Unchanged | 31.4 | 36.6 | 4.02 | 632 | 25,400 |
+| Pages that equal the base are not written, unless they lie between changes less than 64 KiB apart | 31.3 | 37.1 | 3.96 | 536 | 28,400 |
+| `O_DIRECT` for whole segments of 256 KiB | 28.0 | 35.9 | 3.74 | 632 | 27,000 |
+| `RWF_DONTCACHE` for every write | 31.4 | 40.3 | 4.31 | 643 | 32,900 |
+| One frame at a time in each agent, in place of five | 32.4 | 35.4 | 3.83 | 636 | 28,100 |
+| One flush, at the end | 30.4 | 37.7 | 3.94 | 624 | 26,500 |
+| Unchanged | 31.6 | 40.9 | 4.10 | 641 | 29,400 |
+
+- The best, `O_DIRECT`, needed 7 to 9% less CPU time than the unchanged runs around it. That is half of the difference between the unchanged runs, and it must lose where the bases are cached. So the floor may be a tenth too slow, and no attempt showed more.
+- **Wrong guess:** I expected a large gain from writing 15% fewer bytes, and from keeping pages out of reclaim. The cost follows the 40,000 files and their requests, and both changes added requests.
+- The floor also gets slower after its first storm here, and its write requests grow by a quarter in eight. It keeps no state but the files, so at least a part of [Weir's slowdown](storm-table.md#the-slowdown-from-storm-to-storm) is the machine's.

@@ -222,3 +222,23 @@ Against 0.5.0's 351 s with default settings, the worst storm is 3.6 times as fas
 
 ## The slowdown from storm to storm
 **Question.** Why was each storm slower than the one before, and what fills the first 27 s? It needs 15 trees that exceed a machine's memory, on a virtual disk. Two agent machines are enough.
+
+Commit 469ea38b, with the options above and four merges in a row. `perf` ran on one machine in the first and the last.
+
+| Storm | p50, s | Last, s | CPU-s for each agent | `blobs` had ended for half, s | `files`, s | Write requests |
+|---|---|---|---|---|---|---|
+| 1 | 48.0 | 58.7 | 6.9 | 20.6 | 47.4 | 26,200 |
+| 2 | 50.3 | 59.4 | 7.1 | 19.8 | 49.9 | 27,000 |
+| 3 | 57.7 | 69.4 | 8.0 | 21.1 | 57.4 | 27,100 |
+| 4 | 56.1 | 62.6 | 7.6 | 20.1 | 55.6 | 27,300 |
+
+**Both suspects were wrong.** After four storms a host store had 91 MB, as after the second, the disk was 74% full as after the first, and 99% of a sample of files had one extent. Only the writing of files grew, in the kernel:
+for each agent `pread` rose from 201 to 338 ms, `ftruncate` from 139 to 230, and reclaim and writeback from 940 to 1,070. On four other machines [the floor slowed down in the same way](storm-floor.md#a-second-authors-attempt), though on 200 it had not. The kernel's cause is not known.
+
+The profile of the first storm, in CPU-milliseconds for each agent:
+
+| Seconds | All | The largest parts |
+|---|---|---|
+| 0 to 3 | 395 | The status of files 150 |
+| 3 to 20, the download | 2,080 | libcrypto 553, where the ciphers and digests of 95 MB need about 150; the tunnel 200; libc 138; reclaim and writeback 171; storing pieces 65 |
+| 20 to 62, the files | 5,530 | Reclaim and writeback 939; `posix_fadvise` 657; opening each file twice 583, and closing it 191; `pwrite` 470; SHA-1 405; `pread` 201; `ftruncate` 139; leases 115. The benchmark's own check has 459 |
