@@ -232,7 +232,7 @@ Commit 469ea38b, with the options above and four merges in a row. `perf` ran on 
 | 3 | 57.7 | 69.4 | 8.0 | 21.1 | 57.4 | 27,100 |
 | 4 | 56.1 | 62.6 | 7.6 | 20.1 | 55.6 | 27,300 |
 
-**Both suspects were wrong.** After four storms a host store had 91 MB, as after the second, the disk was 74% full as after the first, and 99% of a sample of files had one extent. Only the writing of files grew, in the kernel:
+**Both suspects were wrong.** After four storms a host store had 91 MB, and 98 after two; the disk was 74% full as after the first, and 99% of a sample of files had one extent. Only the writing of files grew, in the kernel:
 for each agent `pread` rose from 201 to 338 ms, `ftruncate` from 139 to 230, and reclaim and writeback from 940 to 1,070. On four other machines [the floor slowed down in the same way](storm-floor.md#a-second-authors-attempt), though on 200 it had not. The kernel's cause is not known.
 
 The profile of the first storm, in CPU-milliseconds for each agent:
@@ -242,3 +242,7 @@ The profile of the first storm, in CPU-milliseconds for each agent:
 | 0 to 3 | 395 | The status of files 150 |
 | 3 to 20, the download | 2,080 | libcrypto 553, where the ciphers and digests of 95 MB need about 150; the tunnel 200; libc 138; reclaim and writeback 171; storing pieces 65 |
 | 20 to 62, the files | 5,530 | Reclaim and writeback 939; `posix_fadvise` 657; opening each file twice 583, and closing it 191; `pwrite` 470; SHA-1 405; `pread` 201; `ftruncate` 139; leases 115. The benchmark's own check has 459 |
+
+## With trees in bundles, and few connections
+**Question.** Two agent machines first: do the faults, the storm without a site, default workspaces and `art` run at all, and what does an agent cost now?
+Then 200, since only they have the links and the count of hosts: does the p99 hold with a tenth of the hosts faulty and a voter gone, does a storm without a site run at the links' rate, and how near to the floor are lone agents and `art`?
