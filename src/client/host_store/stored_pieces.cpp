@@ -6,13 +6,15 @@
 
 #include "git/hasher.h"
 #include "platform/file_system.h"
+#include "util/clock.h"
 #include "util/codec.h"
 
 namespace weir::client {
 namespace {
 
 constexpr std::string_view kPieceDirectoryName = "sync-pieces";
-constexpr std::string_view kMarkerName = "sync-pieces.lock";
+constexpr std::string_view kMarkerDirectoryName = "sync-workspaces";
+constexpr std::chrono::seconds kMarkerLifetime = std::chrono::days(7);
 
 Path get_piece_name(ByteView key) {
   return fmt::format("{}/{}", kPieceDirectoryName,
@@ -25,8 +27,23 @@ Bytes encode_piece_checksum(ByteView key, ByteView content) {
   return checksum;
 }
 
-bool has_running_checkout(const StoreDirectory& directory) {
-  const auto marker = File::try_open(directory.get_path(kMarkerName), OpenMode::read);
+// Removes the markers that have expired.
+std::vector<Path> list_markers(const StoreDirectory& directory) {
+  std::vector<Path> paths = list_directory(directory.get_path(kMarkerDirectoryName));
+  std::erase_if(paths, [](const Path& path) {
+    const std::optional<FileStatus> status = try_get_entry_status(path);
+    const bool is_expired =
+        !status || status->modification_time.seconds < get_unix_time() - kMarkerLifetime.count();
+    if (is_expired) {
+      try_remove_file(path);
+    }
+    return is_expired;
+  });
+  return paths;
+}
+
+bool is_marker_locked(const Path& path) {
+  const std::optional<File> marker = File::try_open(path, OpenMode::read);
   return marker && !marker->try_lock();
 }
 
@@ -52,9 +69,18 @@ void StoredPieces::remove_piece(ByteView key) const {
   directory_.remove(get_piece_name(key));
 }
 
-std::optional<File> StoredPieces::open_checkout_marker() const {
-  std::optional<File> marker = directory_.try_create_lock_file(kMarkerName);
+std::optional<File> StoredPieces::open_checkout_marker(std::string_view workspace_name) const {
+  std::optional<File> marker =
+      directory_.try_create_lock_file(fmt::format("{}/{}", kMarkerDirectoryName, workspace_name));
   return marker && marker->try_lock(LockMode::shared) ? std::move(marker) : std::nullopt;
+}
+
+bool StoredPieces::has_several_workspaces() const {
+  try {
+    return list_markers(directory_).size() > 1;
+  } catch (const std::runtime_error&) {
+    return false;
+  }
 }
 
 void StoredPieces::remove_unused_pieces(int64_t unix_time, uint64_t max_idle_bytes) const {
@@ -67,7 +93,7 @@ void StoredPieces::remove_unused_pieces(int64_t unix_time, uint64_t max_idle_byt
     }
     std::ranges::sort(pieces, std::greater(),
                       [](const auto& piece) { return piece.second.modification_time; });
-    const bool is_idle = !has_running_checkout(directory_);
+    const bool is_idle = std::ranges::none_of(list_markers(directory_), is_marker_locked);
     uint64_t newer_bytes = 0;
     for (const auto& [path, status] : pieces) {
       newer_bytes += status.size;

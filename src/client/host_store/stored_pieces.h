@@ -29,7 +29,10 @@ class StoredPieces {
   void remove_piece(ByteView key) const;
 
   // Returns the mark of a running checkout, which the system removes if its process dies.
-  std::optional<File> open_checkout_marker() const;
+  // `workspace_name` is a file name that tells the workspaces apart.
+  std::optional<File> open_checkout_marker(std::string_view workspace_name) const;
+  // Whether more than one workspace has opened a marker in the last days.
+  bool has_several_workspaces() const;
   // Removes the pieces that were last used before `unix_time`. Unless a checkout is running, it
   // also removes the oldest of the others, until at most `max_idle_bytes` stay. It ignores
   // failures.

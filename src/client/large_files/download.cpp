@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "client/host_store/host_store.h"
+#include "client/host_store/stored_pieces.h"
 #include "client/large_files/chunk_collector.h"
 #include "client/large_files/manifest_download.h"
 #include "client/large_files/reflink_stream.h"
@@ -49,6 +50,12 @@ std::unique_ptr<BlobStream> open_stream(FetchContext& context, const LargeBlobRe
   return stream && stored != nullptr
              ? share_blocks(std::move(stream), *stored, request.blob, request.base_id)
              : std::move(stream);
+}
+
+// The chunks go straight into their file, so a second write serves only other workspaces.
+bool should_store_pieces(const FetchContext& context) {
+  return context.host_store && !context.keeps_copies() &&
+         StoredPieces(context.host_store->get_directory()).has_several_workspaces();
 }
 
 // Covers the bytes that the blob's hash does not: the headers, and the padding of the zlib stream.
@@ -135,7 +142,7 @@ bool LargeBlobDownloader::download_chunks(const LargeBlobRequest& request,
   if (manifest.compute_blob_size() != size) {
     return false;
   }
-  const std::optional<PreviousVersion> previous = open_previous_version(context_, request);
+  std::optional<PreviousVersion> previous = open_previous_version(context_, request);
   const std::unique_ptr<BlobStream> stream = open_stream(context_, request);
   StoredChunks* stored = get_stored_chunks(context_);
   // Without a pack, the collector locks and stores each batch.
@@ -157,7 +164,7 @@ bool LargeBlobDownloader::download_chunks(const LargeBlobRequest& request,
                                   .stored = stored,
                                   .previous = previous ? &*previous : nullptr,
                                   .adds_to_stored = !pack && context_.keeps_copies(),
-                                  .stores_pieces = !pack && !context_.keeps_copies()},
+                                  .stores_pieces = !pack && should_store_pieces(context_)},
                                  progress_, shortcuts);
   const std::vector<size_t> boundaries = find_batch_boundaries(manifest);
   std::vector<uint32_t> encoded_sizes;
@@ -174,6 +181,9 @@ bool LargeBlobDownloader::download_chunks(const LargeBlobRequest& request,
   const auto stream_content = [&](const ChunkBatch& batch) {
     if (stream) {
       stream->write(batch.content);
+    }
+    if (stream && previous) {
+      previous->release_pages(batch.content.size());
     }
   };
   const size_t batch_count = boundaries.size() - 1;

@@ -10,6 +10,8 @@ namespace {
 
 constexpr std::string_view kPartialDirectoryName = "weir-partial-v1";
 constexpr std::chrono::days kMaxPartialAge{7};
+// An insertion of up to this size makes no chunk be read from the disk again.
+constexpr uint64_t kReleaseStepBytes = 16 * kMebibyte;
 
 bool try_read_at(const File& file, uint64_t offset, MutableByteView buffer) {
   try {
@@ -48,6 +50,14 @@ PreviousVersion::PreviousVersion(File file, const git::Manifest& manifest)
 bool PreviousVersion::try_read(const git::ObjectId& chunk_id, MutableByteView content) const {
   const auto offset = offsets_.find(chunk_id);
   return offset != offsets_.end() && try_read_at(file_, offset->second, content);
+}
+
+void PreviousVersion::release_pages(uint64_t byte_count) {
+  replaced_bytes_ += byte_count;
+  if (replaced_bytes_ - released_bytes_ >= 2 * kReleaseStepBytes) {
+    file_.drop_cached_pages(released_bytes_, kReleaseStepBytes);
+    released_bytes_ += kReleaseStepBytes;
+  }
 }
 
 PartialDownload::PartialDownload(const ObjectStore& store, const git::ObjectId& id,

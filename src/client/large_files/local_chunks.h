@@ -22,8 +22,14 @@ class PreviousVersion {
   // Fills `content`, of the chunk's size. Returns false if that version has no such chunk.
   bool try_read(const git::ObjectId& chunk_id, MutableByteView content) const;
 
+  // Tells that `byte_count` more bytes of the file that replaces this one are written. The cached
+  // pages far before that offset are dropped, so the new file reuses their memory. Not thread-safe.
+  void release_pages(uint64_t byte_count);
+
  private:
   File file_;
+  uint64_t replaced_bytes_ = 0;
+  uint64_t released_bytes_ = 0;
   uint64_t blob_size_ = 0;
   absl::flat_hash_map<git::ObjectId, uint64_t> offsets_;
 };

@@ -211,7 +211,11 @@ void CheckoutBlobs::write_staged_files(FileWriter& writer) {
 void CheckoutBlobs::retain_pieces() {
   const FetchContext& context = fetcher_.get_context();
   if (context.host_store && !context.keeps_copies()) {
-    piece_marker_ = StoredPieces(context.host_store->get_directory()).open_checkout_marker();
+    // A clone moves its Git directory when it ends, so the path would not do.
+    const FileId id =
+        try_get_file_status(repository_.get_directory().git_dir).value_or(FileStatus()).id;
+    piece_marker_ = StoredPieces(context.host_store->get_directory())
+                        .open_checkout_marker(fmt::format("{}-{}", id.device, id.inode));
   }
 }
 
