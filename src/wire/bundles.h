@@ -42,7 +42,7 @@ struct BundlePiece {
   Bytes inlined;               // The piece itself, or empty.
   uint64_t tree_count = 0;     // A piece has either blobs or trees.
   uint64_t edit_bytes = 0;     // At least the size of the trees' edits before compression.
-  // Of its bundle in the plan. The bases of a piece are never in the same bundle.
+  // Equal within a bundle, and ascending. The bases of a piece are never in the same bundle.
   uint64_t bundle_index = 0;
 
   bool operator==(const BundlePiece&) const = default;
@@ -55,7 +55,8 @@ struct BundlePlan {
   // The blobs above kMaxBundledBlobBytes that the bundles would hold. Below kLargeBlobBytes, a
   // client gets one that it needs with encode_single_blob_key().
   std::vector<LargeBlob> excluded_blobs;
-  std::optional<git::ObjectId> root_tree;  // The target, in a plan of trees.
+  // In a plan of trees, the target. If it is unset, the client needs the trees of every bundle.
+  std::optional<git::ObjectId> root_tree;
 
   // Of the pieces.
   uint64_t count_blobs() const;

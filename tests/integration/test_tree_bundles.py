@@ -293,3 +293,22 @@ def test_a_workspace_of_the_root_files_gets_only_the_trees_beside_them(wide, tmp
     assert (workspace.path / "README").read_text() == "2"
     objects = workspace.get_output("cat-file", "--batch-all-objects", "--batch-check")
     assert objects.count("tree") <= 2 * (AREA_COUNT + 2)
+
+
+@pytest.mark.parametrize("options", [[], ["--depth=1"]], ids=" ".join)
+def test_the_trees_of_single_commits_arrive_as_edits_of_their_parents(wide, options):
+    workspace = wide.clone("--profile=small", *options)
+    fork = wide.source.resolve_revision("main")
+    for version in range(20):
+        wide.commit(make_edits(version % 15, list_modules()[::90]))
+    side = wide.commit(make_edits("side", ["a5/m5"]), "side", fork)
+    tree = wide.source.get_output("merge-tree", "--write-tree", "main", side)
+    merge = wide.source.get_output("commit-tree", tree, "-p", "main", "-p", side, "-mMerge")
+    wide.source.run("update-ref", "refs/heads/main", merge)
+    target = wide.commit({"a5/m5/src/file-1.cpp": "last"})
+
+    # The trees of these commits have over 150 KB.
+    assert sync(workspace, target)["received_bytes"] < 20_000
+    wide.check_workspace(workspace, target, ["a1/m1", "a2/m2"])
+    assert workspace.get_output("rev-list", "--count", f"{fork}..HEAD") == "23"
+    check_all_trees(workspace)

@@ -33,13 +33,6 @@ TreePiece decode_piece(const wire::BundlePiece& planned, ByteView content) {
           content.size()};
 }
 
-git::ObjectId get_root_tree(const wire::BundlePlan& plan) {
-  if (!plan.root_tree) {
-    throw Error(ErrorCode::corruption, "the plan of trees has no root_tree");
-  }
-  return *plan.root_tree;
-}
-
 }  // namespace
 
 uint64_t choose_inlined_tree_bytes(const FetchContext& context) {
@@ -88,9 +81,10 @@ std::vector<TreePiece> download_tree_pieces(FetchContext& context, const wire::B
   return pieces;
 }
 
-BundledTrees::BundledTrees(const wire::BundlePlan& plan, std::vector<TreePiece> pieces,
-                           const TreeReader& read_base, size_t thread_count)
-    : root_tree_(get_root_tree(plan)), built_pieces_(pieces.size()) {
+BundledTrees::BundledTrees(git::HashAlgorithm algorithm, const wire::BundlePlan& plan,
+                           std::vector<TreePiece> pieces, const TreeReader& read_base,
+                           size_t thread_count)
+    : algorithm_(algorithm), built_pieces_(pieces.size()) {
   for (size_t begin = 0, end = 0; begin < pieces.size(); begin = end) {
     while (end < pieces.size() &&
            plan.pieces[end].bundle_index == plan.pieces[begin].bundle_index) {
@@ -102,17 +96,20 @@ BundledTrees::BundledTrees(const wire::BundlePlan& plan, std::vector<TreePiece> 
     });
     for (size_t index = begin; index < end; ++index) {
       for (const BuiltTree& tree : built_pieces_[index].trees) {
-        trees_by_id_.try_emplace(tree.id, &tree);
+        if (trees_by_id_.try_emplace(tree.id, &tree).second && !plan.root_tree) {
+          final_trees_.push_back(&tree);
+        }
       }
     }
   }
-  collect_final_trees();
+  if (plan.root_tree) {
+    collect_reached_trees(*plan.root_tree);
+  }
 }
 
 // Consumes `piece`, so that the edits of a snapshot and its trees are not in memory together.
 void BundledTrees::build_piece(const wire::BundlePiece& planned, TreePiece piece,
                                const TreeReader& read_base, BuiltPiece& built) const {
-  const git::HashAlgorithm algorithm = root_tree_.get_algorithm();
   const Bytes edits = std::move(piece.edits);
   const bool is_compressible = edits.size() > kMinCompressionFactor * piece.received_bytes;
   const auto read_content = [&](const git::ObjectId& id) {
@@ -132,13 +129,13 @@ void BundledTrees::build_piece(const wire::BundlePiece& planned, TreePiece piece
   };
   std::vector<size_t> sizes;
   built.contents.reserve(std::min(planned.content_bytes, kMaxReservedBytes));
-  wire::apply_tree_edits(edits, algorithm, read_content, [&](const wire::EditedTree& tree) {
+  wire::apply_tree_edits(edits, algorithm_, read_content, [&](const wire::EditedTree& tree) {
     if (built.trees.size() == planned.tree_count ||
         built.contents.size() + tree.content.size() > planned.content_bytes) {
       throw Error(ErrorCode::corruption, "a piece exceeds its {} trees or {} bytes",
                   planned.tree_count, planned.content_bytes);
     }
-    git::diff_tree_entries(algorithm, tree.base_content, tree.content, add_subtree);
+    git::diff_tree_entries(algorithm_, tree.base_content, tree.content, add_subtree);
     built.contents += tree.content;
     built.trees.push_back({.id = tree.id, .is_compressible = is_compressible});
     sizes.push_back(tree.content.size());
@@ -154,7 +151,7 @@ void BundledTrees::build_piece(const wire::BundlePiece& planned, TreePiece piece
 }
 
 // Depth first, which is the order in which a checkout reads them.
-void BundledTrees::collect_final_trees() {
+void BundledTrees::collect_reached_trees(const git::ObjectId& root_tree) {
   absl::flat_hash_set<const BuiltTree*> visited;
   std::vector<const BuiltTree*> pending;
   const auto add_pending = [&](const git::ObjectId& id) {
@@ -163,11 +160,11 @@ void BundledTrees::collect_final_trees() {
       pending.push_back(tree->second);
     }
   };
-  for (add_pending(root_tree_); !pending.empty();) {
+  for (add_pending(root_tree); !pending.empty();) {
     const BuiltTree* tree = final_trees_.emplace_back(pending.back());
     pending.pop_back();
     const auto sibling_count = std::ssize(pending);
-    for (const git::TreeEntry& entry : git::TreeView(root_tree_.get_algorithm(), tree->content)) {
+    for (const git::TreeEntry& entry : git::TreeView(algorithm_, tree->content)) {
       if (entry.is_tree()) {
         add_pending(entry.id);
       }

@@ -26,19 +26,19 @@ struct TreePiece {
 std::vector<TreePiece> download_tree_pieces(FetchContext& context, const wire::BundlePlan& plan,
                                             size_t thread_count);
 
-// The trees that a plan's bundles add to its root tree. The versions between two bundles are built
-// in memory, and are not stored. Every id is computed from its content.
+// The trees that a plan's bundles add. If the plan has a root tree, the versions that it does not
+// reach are built in memory, and are not stored. Every id is computed from its content.
 class BundledTrees {
  public:
   // `pieces` is from download_tree_pieces(). Throws corruption or invalid_input if a piece is
   // malformed, or if `read_base` lacks a base.
-  BundledTrees(const wire::BundlePlan& plan, std::vector<TreePiece> pieces,
-               const TreeReader& read_base, size_t thread_count);
+  BundledTrees(git::HashAlgorithm algorithm, const wire::BundlePlan& plan,
+               std::vector<TreePiece> pieces, const TreeReader& read_base, size_t thread_count);
 
   uint64_t get_count() const { return final_trees_.size(); }
   uint64_t get_received_bytes() const { return received_bytes_; }
   // The raw ids of the subtrees that the edits name and that no piece builds, such as moved ones.
-  // If those and the bases are complete, so is the root tree.
+  // If those and the bases are complete, so are the trees.
   Bytes list_external_subtrees() const;
 
   // Appends get_count() entries. `observe` gets each run of them, on any thread.
@@ -59,9 +59,9 @@ class BundledTrees {
 
   void build_piece(const wire::BundlePiece& planned, TreePiece piece, const TreeReader& read_base,
                    BuiltPiece& built) const;
-  void collect_final_trees();
+  void collect_reached_trees(const git::ObjectId& root_tree);
 
-  const git::ObjectId root_tree_;
+  const git::HashAlgorithm algorithm_;
   std::vector<BuiltPiece> built_pieces_;  // Its size never changes.
   absl::flat_hash_map<git::ObjectId, const BuiltTree*> trees_by_id_;
   std::vector<const BuiltTree*> final_trees_;

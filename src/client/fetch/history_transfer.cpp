@@ -1,10 +1,7 @@
 #include "client/fetch/history_transfer.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include <algorithm>
 
-#include "client/fetch/entry_run.h"
 #include "client/fetch/workers.h"
 #include "client/large_files/download.h"
 
@@ -12,12 +9,9 @@ namespace weir::client {
 namespace {
 
 constexpr size_t kLargeBlobThreadCount = 8;
-// Above what a slice usually holds or builds. Growing a buffer would fault in each page twice, and
+// Above what a slice usually holds. Growing a buffer would fault in each page twice, and
 // unused capacity costs only address space.
 constexpr size_t kSliceReservedBytes = 8 * kMebibyte;
-
-// Trees that would grow by more than this factor stay compressed.
-constexpr size_t kMaxTreeExpansionFactor = 2;
 
 // No group of slices has this name.
 constexpr std::string_view kTreePackName = "bundled-trees";
@@ -36,23 +30,6 @@ uint64_t count_objects(const wire::HistoryPlan& plan, std::optional<wire::SliceK
 }
 
 }  // namespace
-
-HistoryTransfer::BufferPool::BufferPool() : free_buffers_(get_core_count()) {}
-
-Bytes HistoryTransfer::BufferPool::acquire_buffer() {
-  std::unique_lock lock(mutex_);
-  released_.wait(lock, [this] { return !free_buffers_.empty(); });
-  Bytes buffer = std::move(free_buffers_.back());
-  free_buffers_.pop_back();
-  buffer.clear();
-  return buffer;
-}
-
-void HistoryTransfer::BufferPool::release_buffer(Bytes buffer) {
-  const std::scoped_lock lock(mutex_);
-  free_buffers_.push_back(std::move(buffer));
-  released_.notify_one();
-}
 
 HistoryTransfer::HistoryTransfer(FetchContext& context, ObjectStore& store,
                                  const wire::HistoryRequest& request, const wire::HistoryPlan& plan,
@@ -184,7 +161,7 @@ void HistoryTransfer::receive_tree_bundles(size_t thread_count) {
   if (tree_bundles_.pieces.empty()) {
     return;
   }
-  const BundledTrees trees(tree_bundles_,
+  const BundledTrees trees(store_.get_algorithm(), tree_bundles_,
                            download_tree_pieces(context_, tree_bundles_, thread_count),
                            std::bind_front(&HistoryTransfer::read_base_tree, this), thread_count);
   reference_check_.add_objects({}, trees.list_external_subtrees());
@@ -206,41 +183,15 @@ void HistoryTransfer::receive_tree_bundles(size_t thread_count) {
 
 void HistoryTransfer::receive_slice(size_t index, IncomingPack& pack, ByteView data) {
   const wire::HistorySlice& slice = plan_.slices[index];
-  // Trees are mostly ids, and compressing them would save an eighth. So a shallow fetch stores a
-  // slice of trees uncompressed: they are the bases of the next syncs (journal/agent-cost.md).
-  bool is_encoded_again = !boundary_.empty() && slice.kind == wire::SliceKind::history;
   Summary summary;
-  EntryRun run;
   summary.entries.reserve(std::min<uint64_t>(slice.object_count, data.size() / kMinEntryBytes));
-  const bool has_buffer = is_encoded_again;
-  if (has_buffer) {
-    run.data = run_buffers_.acquire_buffer();
-  }
-  const absl::Cleanup release_buffer = [&] {
-    if (has_buffer) {
-      run_buffers_.release_buffer(std::move(run.data));
-    }
-  };
-  run.data.reserve(has_buffer ? kSliceReservedBytes : 0);
   resolve_history_slice(
       store_.get_algorithm(), slice, data, [&](const git::ResolvedObject& object) {
         summarize(object, summary);
         summary.entries.push_back({object.id, git::compute_entry_crc(object.entry), object.offset});
-        is_encoded_again &=
-            object.header.type == git::EntryType::tree &&
-            run.data.size() + object.content.size() <= kMaxTreeExpansionFactor * data.size();
-        if (is_encoded_again) {
-          const uint64_t offset = run.data.size();
-          git::append_object_entry(run.data, object.type, object.content, git::kNoCompression);
-          run.finish_entry(object.id, offset);
-        }
       });
-  if (is_encoded_again) {
-    summary.entries = std::move(run.entries);
-  }
-  const ByteView entries = is_encoded_again ? ByteView(run.data) : data;
-  pack.ranges[index - pack.slices.begin] = {pack.writer->append_run(entries, summary.entries),
-                                            entries.size()};
+  pack.ranges[index - pack.slices.begin] = {pack.writer->append_run(data, summary.entries),
+                                            data.size()};
   record_summary(summary, index, data.size());
 }
 

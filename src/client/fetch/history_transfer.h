@@ -2,7 +2,6 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include <condition_variable>
 #include <deque>
 #include <future>
 
@@ -53,22 +52,6 @@ class HistoryTransfer {
     std::vector<std::pair<git::ObjectId, Bytes>> commits;
   };
 
-  // Lends one buffer for each core to the threads that encode entries again. More threads could
-  // not run at once, and would only fault in more pages. Thread-safe.
-  class BufferPool {
-   public:
-    BufferPool();
-
-    // Waits until a buffer is free, and returns it empty.
-    Bytes acquire_buffer();
-    void release_buffer(Bytes buffer);
-
-   private:
-    std::mutex mutex_;
-    std::condition_variable released_;
-    std::vector<Bytes> free_buffers_;
-  };
-
   void open_packs();
   std::vector<const wire::HistorySlice*> list_absent_slices() const;
   void process_slices(size_t thread_count);
@@ -95,7 +78,6 @@ class HistoryTransfer {
 
   std::deque<IncomingPack> packs_;
   PackPointer tree_pack_;  // From `tree_bundles_`, or null.
-  BufferPool run_buffers_;
   ReferenceCheck reference_check_;
   std::atomic<uint64_t> object_count_ = 0;
   std::atomic<uint64_t> byte_count_ = 0;

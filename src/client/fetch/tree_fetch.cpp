@@ -103,7 +103,7 @@ void download_bundled_trees(FetchContext& context, ObjectStore& store, wire::Bun
        .prefers_current_node = true});
   progress.add_expected(TransferPhase::history, plan.count_trees());
   const BundledTrees trees(
-      plan, download_tree_pieces(context, plan, kThreadCount),
+      store.get_algorithm(), plan, download_tree_pieces(context, plan, kThreadCount),
       [&](const git::ObjectId& id) { return store.try_read(id); }, kThreadCount);
   PackWriter writer(store, {.expected_entry_count = trees.get_count()});
   trees.write_trees(writer, kThreadCount, [](std::span<const git::PackIndexEntry>) {});

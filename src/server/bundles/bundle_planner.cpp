@@ -27,7 +27,7 @@ uint64_t estimate_bytes(const wire::BundlePlan& plan) {
   uint64_t bytes = plan.pieces.capacity() * sizeof(wire::BundlePiece) +
                    plan.excluded_blobs.capacity() * sizeof(wire::LargeBlob);
   for (const wire::BundlePiece& piece : plan.pieces) {
-    bytes += piece.key.capacity();
+    bytes += piece.key.capacity() + piece.inlined.capacity();
   }
   return bytes;
 }

@@ -57,7 +57,8 @@ uint64_t inline_pieces(PieceSupplier& supplier, Repository& repository,
   const std::vector<size_t> smallest = list_smallest_pieces(plan, limit_bytes);
   std::vector<size_t> missing = smallest;
   std::erase_if(missing, [&](size_t index) {
-    return supplier.has_piece(repository, plan.pieces[index].key);
+    const wire::BundlePiece& piece = plan.pieces[index];
+    return !piece.inlined.empty() || supplier.has_piece(repository, piece.key);
   });
   absl::flat_hash_map<size_t, std::optional<PieceContent>> loaded;
   for (const size_t index : missing) {
@@ -71,9 +72,18 @@ uint64_t inline_pieces(PieceSupplier& supplier, Repository& repository,
     });
   }
 
+  std::vector<Bytes> cached(plan.pieces.size());
+  for (size_t index = 0; index < cached.size(); ++index) {
+    cached[index].swap(plan.pieces[index].inlined);
+  }
   uint64_t inlined_bytes = 0;
   for (const size_t index : smallest) {
     wire::BundlePiece& piece = plan.pieces[index];
+    if (!cached[index].empty()) {
+      piece.inlined = std::move(cached[index]);
+      inlined_bytes += piece.inlined.size();
+      continue;
+    }
     const std::optional<PieceContent> content =
         loaded.contains(index) ? loaded.at(index) : try_get_piece(supplier, repository, piece.key);
     if (content && inlined_bytes + content->get_size() <= limit_bytes) {

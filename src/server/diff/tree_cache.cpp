@@ -90,7 +90,7 @@ std::shared_ptr<const TreeCut> TreeEncoder::get_cut(TreeOrdinals roots,
       cache_.cut_count.Increment();
       uint64_t cost_bytes = cut->trees.capacity() * sizeof(storage::Ordinal);
       for (const wire::BundlePiece& piece : cut->pieces) {
-        cost_bytes += sizeof(piece) + piece.key.size();
+        cost_bytes += sizeof(piece) + piece.key.size() + piece.inlined.size();
       }
       cache_.cuts.insert(make_key(roots), cut, cost_bytes);
     }

@@ -23,6 +23,7 @@ using SubtreePointer = std::shared_ptr<const EncodedSubtree>;
 constexpr uint64_t kMaxVisitedDirectoryCount = 10'000'000;
 // A client builds the trees of a piece on one core.
 constexpr uint64_t kPieceContentBytes = 4 * kMebibyte;
+constexpr uint64_t kMaxInlinedEditBytes = 16 * kKibibyte;
 constexpr size_t kMinParallelMissCount = 16;
 
 struct SelectedDirectory {
@@ -41,6 +42,10 @@ class TreeCutter {
     collect_client_trees(root);
     for (pending_.push_back(root); !pending_.empty(); pending_.pop_front()) {
       add_directory(pending_.front());
+    }
+    if (cut_.pieces.empty() && !key_.parts.empty() && piece_.edit_bytes <= kMaxInlinedEditBytes) {
+      piece_.inlined = key_.build_piece(encoder_);
+      piece_.inlined.shrink_to_fit();
     }
     finish_piece();
     return std::move(cut_);

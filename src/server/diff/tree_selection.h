@@ -29,12 +29,23 @@ storage::ObjectSet select_objects_with_cut(const TreeEncoder& encoder, graph::Hi
                                            graph::SelectionRequest selection,
                                            const std::optional<TreeMove>& move);
 
+struct CommitRun {
+  graph::CommitPosition oldest = 0;
+  TreeOrdinals roots;  // Before and after the run.
+};
+
 // For a fetch in which the client has or gets the parents of every commit. A push is stored
 // self-contained, so the thousands of trees that a large merge changes are stored whole. If the
-// trees at the end of one run of commits are most of `objects`, this returns the root trees before
-// and after the run.
-std::optional<TreeOrdinals> find_large_run(const TreeEncoder& encoder, graph::HistoryIndex& history,
-                                           const storage::ObjectSet& objects);
+// trees at the end of one run of commits are most of `objects`, this returns the run.
+std::optional<CommitRun> find_large_run(const TreeEncoder& encoder, graph::HistoryIndex& history,
+                                        const storage::ObjectSet& objects);
+
+// For such a fetch too. Returns one inlined piece for each commit of `objects` that has one parent
+// and few changes, parents first, with its trees as edits of its parent's. A piece has no key,
+// and its bundle_index is the position of its commit.
+// Returns none unless the commits are few, and their trees are worth a pack of their own.
+TreeCut cut_commit_trees(const TreeEncoder& encoder, graph::HistoryIndex& history,
+                         const storage::ObjectSet& objects);
 
 // The trees of `cut` as a set.
 storage::ObjectSet collect_trees(const TreeCut& cut);

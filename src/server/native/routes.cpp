@@ -232,12 +232,21 @@ class NativeService {
     if (selection.haves.empty() || change != wire::BoundaryChange()) {
       return objects;
     }
-    if (const std::optional<TreeOrdinals> run = find_large_run(encoder, history, objects.sliced)) {
-      objects.tree_bundles =
-          plan_trees_(repository, reader, make_tree_request(encoder, *run, *max_inlined_bytes));
-      if (objects.tree_bundles) {
-        objects.sliced -= collect_trees(*cut_trees(encoder, *run));
+    TreeCut commit_cuts = cut_commit_trees(encoder, history, objects.sliced);
+    objects.sliced -= collect_trees(commit_cuts);
+    std::vector<wire::BundlePiece>& pieces = commit_cuts.pieces;
+    if (const std::optional<CommitRun> run = find_large_run(encoder, history, objects.sliced)) {
+      if (auto plan = plan_trees_(repository, reader,
+                                  make_tree_request(encoder, run->roots, *max_inlined_bytes))) {
+        objects.sliced -= collect_trees(*cut_trees(encoder, run->roots));
+        for (wire::BundlePiece& piece : plan->pieces) {
+          pieces.emplace_back(std::move(piece)).bundle_index = run->oldest;
+        }
       }
+    }
+    std::ranges::stable_sort(pieces, {}, &wire::BundlePiece::bundle_index);
+    if (!pieces.empty()) {
+      objects.tree_bundles = {.pieces = std::move(pieces)};
     }
     return objects;
   }

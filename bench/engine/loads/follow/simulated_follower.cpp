@@ -50,8 +50,9 @@ void SimulatedFollower::fetch_history(const git::ObjectId& tip) {
   }
   if (!plan.tree_bundles.empty()) {
     const auto bundles = wire::BundlePlan::decode(plan.tree_bundles);
-    const client::BundledTrees verified_trees(
-        bundles, client::download_tree_pieces(context, bundles, 1), read_tree, 1);
+    const client::BundledTrees verified_trees(request.algorithm, bundles,
+                                              client::download_tree_pieces(context, bundles, 1),
+                                              read_tree, 1);
   }
   if (!has_tip) {
     throw Error(ErrorCode::corruption, "the history of {} lacks that commit", tip);
