@@ -12,6 +12,9 @@ namespace weir::wire {
 
 inline constexpr std::string_view kReachabilityEndpoint = "reachability";
 inline constexpr std::string_view kSizesEndpoint = "sizes";
+// An IdList of blobs returns an IdList of those that have a NUL near their start.
+inline constexpr std::string_view kBinaryBlobsEndpoint = "binary-blobs";
+inline constexpr size_t kMaxClassifiedBlobCount = 256;
 // For each field of a request.
 inline constexpr size_t kMaxQueriedObjects = 100'000;
 

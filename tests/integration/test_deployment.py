@@ -124,6 +124,16 @@ def test_init_refuses_bad_nodes_and_writes_nothing(arguments, message, tmp_path)
     assert [path for path in tmp_path.rglob("*") if path.is_file()] == []
 
 
+def test_init_gives_existing_nodes_a_later_alias(tmp_path):
+    command = [find_program("weir-server"), "init", "--dir", tmp_path]
+    run_command([*command, "--voter", "a=a.example.com", "--edge", "e=e.example.com"])
+    assert "new certificate" in run_command([*command, "--alias", "git.example.com"]).stdout
+    for name in ("a", "e"):
+        text = run_command(["openssl", "x509", "-text", "-in", tmp_path / name / "node.pem"]).stdout
+        assert "DNS:git.example.com" in text and f"DNS:{name}.example.com" in text
+    assert "new certificate" not in run_command([*command, "--alias", "git.example.com"]).stdout
+
+
 def test_init_gives_later_nodes_the_aliases_of_earlier_runs(tmp_path):
     command = [find_program("weir-server"), "init", "--dir", tmp_path]
     run_command([*command, "--voter", "a=a.example.com", "--alias", "git.example.com"])

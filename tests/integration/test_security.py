@@ -37,7 +37,7 @@ REPOSITORY_ROUTES = {
         GET:raw/{location...} GET:archive/{location...}
         GET:browse/v1/tree/{location...} GET:browse/v1/commits/{location...}
         GET:browse/v1/changes/{location...} GET:browse/v1/diff/{location...}
-        POST:tree-plan POST:query-locks POST:sizes POST:reachability
+        POST:tree-plan POST:query-locks POST:sizes POST:reachability POST:binary-blobs
         POST:claim GET:piece/history-slice/{key}
         POST:piece/objects POST:piece/chunks
         POST:bundle-plan GET:bundle-piece/{key} GET:piece/bundle-piece/{key}

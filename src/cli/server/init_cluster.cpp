@@ -126,10 +126,23 @@ std::vector<Member> parse_new_nodes(const InitOptions& options) {
   return nodes;
 }
 
-// Returns the aliases of earlier runs, which later nodes need too, and the new ones.
-std::set<std::string> list_aliases(const InitOptions& options) {
-  std::set<std::string> aliases(options.aliases.begin(), options.aliases.end());
-  const Bytes text = read_file_if_exists(Path(options.directory) / kAliasFileName).value_or("");
+// Returns the host name of `node`.
+std::string issue_certificate(const net::CertificateAuthority& authority, const Member& node,
+                              const std::set<std::string>& aliases, const Path& node_directory) {
+  std::vector<std::string> hosts(aliases.begin(), aliases.end());
+  hosts.push_back(net::Url::parse(node.url).address.host);
+  if (node.role == Role::edge) {
+    authority.issue_edge_certificate(node.name, hosts, node_directory);
+  } else {
+    authority.issue_node_certificate(hosts, node_directory);
+  }
+  return hosts.back();
+}
+
+// Returns the aliases of earlier runs, which later nodes need too.
+std::set<std::string> read_aliases(const Path& directory) {
+  std::set<std::string> aliases;
+  const Bytes text = read_file_if_exists(directory / kAliasFileName).value_or("");
   for (const std::string_view line : split_trimmed_lines(text)) {
     if (!line.empty()) {
       aliases.emplace(line);
@@ -175,18 +188,20 @@ void init_cluster(const InitOptions& options) {
                 quote_text((directory / existing_nodes.front().self.name).string()));
   }
 
-  const std::set<std::string> aliases = list_aliases(options);
+  std::set<std::string> aliases = read_aliases(directory);
+  const size_t old_alias_count = aliases.size();
+  aliases.insert(options.aliases.begin(), options.aliases.end());
   const net::CertificateAuthority authority(directory);
+  for (const auto& node : aliases.size() > old_alias_count ? existing_nodes : NodeOptionsList()) {
+    const Path node_directory = directory / node.self.name;
+    const std::string host = issue_certificate(authority, node.self, aliases, node_directory);
+    fmt::print(
+        "Node {} has a new certificate. Copy {}/node*.pem to /etc/weir on {}, and restart it\n",
+        node.self.name, node_directory.string(), host);
+  }
   for (size_t index = 0; index < nodes.size(); ++index) {
     const Path node_directory = directory / nodes[index].name;
-    const std::string host = net::Url::parse(nodes[index].url).address.host;
-    std::vector<std::string> hosts(aliases.begin(), aliases.end());
-    hosts.push_back(host);
-    if (nodes[index].role == Role::edge) {
-      authority.issue_edge_certificate(nodes[index].name, hosts, node_directory);
-    } else {
-      authority.issue_node_certificate(hosts, node_directory);
-    }
+    const std::string host = issue_certificate(authority, nodes[index], aliases, node_directory);
     write_file_atomically(node_directory / kConfigFileName, config_texts[index]);
     fmt::print("Copy {}/* to /etc/weir on {}\n", node_directory.string(), host);
   }

@@ -9,6 +9,7 @@
 #include "client/submodules/submodules.h"
 #include "client/virtual/output_directories.h"
 #include "client/virtual/state/layout.h"
+#include "client/workspace/files/lockable_repair.h"
 
 namespace weir::client {
 namespace {
@@ -88,6 +89,7 @@ void finish_clone(const LocalRepository& repository, std::optional<bool> recurse
   const GitDirectory& directory = repository.get_directory();
   const std::optional<git::ObjectId> commit = repository.read_head().commit;
   const bool populates_submodules = commit && follows_submodules(repository, recurses_submodules);
+  write_lockable_stamp(directory);
   // Before the mark, so that the repetition of a killed clone removes the temporary file.
   back_up_config(directory);
   if (!populates_submodules) {

@@ -16,6 +16,7 @@
 #include "client/host_store/host_store.h"
 #include "client/location/borrowers.h"
 #include "client/promises/pins.h"
+#include "client/promises/published_blobs.h"
 #include "client/store/object_copier.h"
 #include "client/store/pack_merge.h"
 #include "client/store/pack_users.h"
@@ -119,10 +120,17 @@ void add_blobs_of_commits(LocalRepository& repository, ObjectFetcher& fetcher,
   }
 }
 
+// The reflogs keep the original of each replayed submit, so they would keep every submitted
+// version. A blob that only they need still stays unless the server's refs reach it.
+std::vector<git::ObjectId> list_changed_blobs(LocalRepository& repository) {
+  return find_local_work(repository, {.includes_reflogs = false}).changed_blobs;
+}
+
 // Adds what only this repository or an expiring promise may hold when it is needed next.
 void add_blobs_of_local_work(LocalRepository& repository, ObjectFetcher& fetcher,
                              const LocalWork& work, IdSet& ids) {
-  ids.insert(work.changed_blobs.begin(), work.changed_blobs.end());
+  const std::vector<git::ObjectId> changed_blobs = list_changed_blobs(repository);
+  ids.insert(changed_blobs.begin(), changed_blobs.end());
   std::vector<git::ObjectId> bases = work.bases;
   std::ranges::copy(work.tag_bases, std::back_inserter(bases));
   std::ranges::copy(work.reflog_bases, std::back_inserter(bases));
@@ -191,9 +199,15 @@ class Eviction {
       : repository_(repository), fetcher_(fetcher), options_(options) {}
 
   EvictResult run(const std::vector<git::ObjectId>& pushed_tips) {
+    // The request precedes the lock, so that it holds up no other command.
+    const std::vector<git::ObjectId> published_blobs =
+        options_.is_only_whole_packs
+            ? std::vector<git::ObjectId>()
+            : list_published_blobs(repository_, fetcher_, options_.is_only_large_blobs);
     std::optional<File> workspace_lock = lock_workspace();
     const auto index_times = read_index_times(repository_.get_directory());
     std::optional<File> merge_lock = exclude_pack_merges(objects_);
+    promise_blobs(objects_, published_blobs);
     list_packs(pushed_tips);
     workspace_lock.reset();
     choose_objects();
@@ -355,7 +369,7 @@ class Eviction {
       needed = list_blobs_of_interrupted_checkouts(repository_);
     } else {
       needed = list_blobs_in_use(repository_, options_.includes_checked_out);
-      const std::vector<git::ObjectId> changed = find_local_work(repository_).changed_blobs;
+      const std::vector<git::ObjectId> changed = list_changed_blobs(repository_);
       needed.insert(changed.begin(), changed.end());
     }
     if (!evicted_trees_.empty()) {

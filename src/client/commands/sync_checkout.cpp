@@ -8,6 +8,7 @@
 #include "client/workspace/attributes/conversion_reset.h"
 #include "client/workspace/checkout/file_flusher.h"
 #include "client/workspace/checkout/preparation.h"
+#include "client/workspace/files/lockable_repair.h"
 #include "client/workspace/history/divergence.h"
 #include "client/workspace/history/replacements.h"
 #include "client/workspace/history/tracking.h"
@@ -87,12 +88,19 @@ SyncResult sync_checkout(LocalRepository& repository, ObjectFetcher& fetcher,
                                 fetcher.get_progress())) {
     repository.reload_config();
   }
+  // A forced sync is for build agents, which edit nothing, and the index may be damaged.
+  if (!options.is_forced) {
+    repair_lockable_modes(repository);
+  }
   CheckoutResult result = open_working_tree(repository, fetcher)
                               ->check_out(target, {.selection = options.selection,
                                                    .is_forced = options.is_forced,
                                                    .clean_mode = options.clean_mode,
                                                    .flush_mode = options.flush_mode,
                                                    .initial_dirty_bytes = initial_dirty_bytes});
+  if (!options.is_forced) {
+    write_lockable_stamp(repository.get_directory());
+  }
   warn_of_abandoned_commits(repository, fetcher.get_progress(), result);
   run_due_maintenance(repository, fetcher);
   return {std::move(result), matches_remote};

@@ -39,6 +39,7 @@ struct LocalWorkOptions {
   absl::flat_hash_set<git::ObjectId> unknown_commits;
   // If set, it gets the error of an unreadable index, ref or object, and the search continues.
   std::function<void(const Error&)> handle_error;
+  bool includes_reflogs = true;  // Those of the branches and HEADs. Stashes always count.
 };
 
 // It covers every worktree, and makes no request.

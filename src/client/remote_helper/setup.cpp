@@ -40,6 +40,10 @@ std::vector<ConfigChange> get_protective_settings(const Config& config) {
   if (!config.get_string("gc.cruftPacks")) {
     settings.push_back({"gc.cruftPacks", {"true"}});
   }
+  // For the diffstat of a pull, Git downloads both versions of each file, also outside the profile.
+  if (!config.get_string("merge.stat") && !config.get_string("merge.diffstat")) {
+    settings.push_back({"merge.stat", {"false"}});
+  }
   return settings;
 }
 

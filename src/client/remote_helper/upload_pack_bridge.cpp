@@ -107,8 +107,8 @@ struct UploadPackBridge::Request {
 };
 
 void UploadPackBridge::serve(Source& input) {
-  for (const char* line :
-       {"version 2", "ls-refs=unborn", "fetch=shallow wait-for-done filter", "server-option"}) {
+  for (const char* line : {"version 2", "ls-refs=unborn", "fetch=shallow wait-for-done filter",
+                           "server-option", "object-info=size type"}) {
     git::write_packet_line(output_, line);
   }
   git::write_packet_line(

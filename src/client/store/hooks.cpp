@@ -1,5 +1,7 @@
 #include "client/store/hooks.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "client/store/git_command.h"
@@ -70,6 +72,15 @@ int Hooks::run(std::string_view name, const std::vector<std::string>& arguments,
   return (is_default_layout ? try_run_git(directory_.work_tree, command)
                             : try_run_git(directory_, command))
       .exit_code;
+}
+
+std::vector<std::string> list_hook_disabling_options(
+    std::initializer_list<std::string_view> events) {
+  std::vector<std::string> options;
+  for (const std::string_view event : events) {
+    options.insert(options.end(), {"-c", fmt::format("hook.{}.enabled=false", event)});
+  }
+  return options;
 }
 
 }  // namespace weir::client

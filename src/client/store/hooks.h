@@ -33,4 +33,9 @@ class Hooks {
   std::vector<std::string> configured_events_;  // The values of hook.NAME.event.
 };
 
+// Returns the global options that keep Git from running the hooks of `events` that are defined in
+// the configuration. core.hooksPath does not affect those.
+std::vector<std::string> list_hook_disabling_options(
+    std::initializer_list<std::string_view> events);
+
 }  // namespace weir::client

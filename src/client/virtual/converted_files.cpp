@@ -7,13 +7,17 @@
 
 #include "client/store/pack_repair.h"
 #include "platform/threads.h"
+#include "util/algorithm.h"
 #include "util/text.h"
+#include "wire/large_files.h"
+#include "wire/promised_objects.h"
 
 namespace weir::client {
 namespace {
 
 // Each thread mostly waits for fsync(2).
 constexpr size_t kWriterThreadCount = 32;
+constexpr size_t kQueryThreadCount = 4;
 
 // False if no rule of `text` can convert a file, unless the configuration asks for CRLF.
 bool may_convert(std::string_view text) {
@@ -28,6 +32,39 @@ void fetch_all(ObjectFetcher& fetcher, std::ranges::range auto&& ids) {
     blobs.push_back({id});
   }
   throw_if_missing(fetcher.fetch_objects(std::move(blobs)));
+}
+
+// Whether `conversion` leaves a blob with a NUL as it is.
+bool spares_binary_files(const Conversion& conversion) {
+  return conversion.text == git::TextDetection::automatic && !conversion.expands_ident &&
+         conversion.encoding.empty();
+}
+
+// Returns those of the absent `ids` that the server knows to be binary, sorted.
+std::vector<git::ObjectId> find_binary_blobs(Remote& remote, std::span<const git::ObjectId> ids) {
+  const size_t request_count =
+      (ids.size() + wire::kMaxClassifiedBlobCount - 1) / wire::kMaxClassifiedBlobCount;
+  std::mutex mutex;
+  std::vector<git::ObjectId> binary_ids;
+  run_on_threads(request_count, kQueryThreadCount, [&](size_t index) {
+    const auto rest = ids.subspan(index * wire::kMaxClassifiedBlobCount);
+    const auto part = rest.first(std::min(rest.size(), wire::kMaxClassifiedBlobCount));
+    const Bytes body =
+        wire::IdList{part.front().get_algorithm(), {part.begin(), part.end()}}.encode();
+    try {
+      const auto list = remote.download_message<wire::IdList>(
+          {.endpoint = std::string(wire::kBinaryBlobsEndpoint), .body = body});
+      const std::scoped_lock lock(mutex);
+      std::ranges::copy(list.ids, std::back_inserter(binary_ids));
+    } catch (const Error& error) {
+      // A node of release 0.5.0 lacks the endpoint.
+      if (error.get_code() != ErrorCode::not_found) {
+        throw;
+      }
+    }
+  });
+  sort_and_deduplicate(binary_ids);
+  return binary_ids;
 }
 
 }  // namespace
@@ -69,6 +106,7 @@ void ConvertedFiles::add_path(const std::string& path) {
 }
 
 void ConvertedFiles::write_files(const Path& incoming_directory, proto::SwitchRequest& request) {
+  erase_binary_files();
   if (files_.empty()) {
     return;
   }
@@ -91,6 +129,26 @@ void ConvertedFiles::write_files(const Path& incoming_directory, proto::SwitchRe
   }
   written_files_.insert(files.begin(), files.end());
   files_.clear();
+}
+
+void ConvertedFiles::erase_binary_files() {
+  const auto may_be_spared = [this](const auto& file) {
+    return spares_binary_files(attributes_.get_conversion(file.first));
+  };
+  std::vector<git::ObjectId> absent_ids;
+  for (const auto& [path, id] : files_ | std::views::filter(may_be_spared)) {
+    if (!directory_.objects.contains(id) && !binary_blobs_.contains(id)) {
+      absent_ids.push_back(id);
+    }
+  }
+  sort_and_deduplicate(absent_ids);
+  if (!absent_ids.empty()) {
+    const std::vector<git::ObjectId> ids = find_binary_blobs(fetcher_.get_remote(), absent_ids);
+    binary_blobs_.insert(ids.begin(), ids.end());
+  }
+  std::erase_if(files_, [&](const auto& file) {
+    return binary_blobs_.contains(file.second) && may_be_spared(file);
+  });
 }
 
 std::optional<Bytes> ConvertedFiles::read_attribute_file(const std::string& path) {

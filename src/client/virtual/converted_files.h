@@ -31,6 +31,8 @@ class ConvertedFiles {
   const Attributes& get_attributes() const { return attributes_; }
 
  private:
+  // Drops the files that `text=auto` leaves as they are, without a download.
+  void erase_binary_files();
   std::optional<Bytes> read_attribute_file(const std::string& path);
 
   const WorkingDirectory& directory_;
@@ -39,6 +41,7 @@ class ConvertedFiles {
   const SelectedTree target_;
   bool may_convert_changed_files_ = false;
   std::set<std::pair<std::string, git::ObjectId>> written_files_;
+  std::set<git::ObjectId> binary_blobs_;
 
   std::mutex mutex_;  // For the threads of compare_trees().
   PathResolver paths_;

@@ -28,6 +28,7 @@ constexpr std::string_view kUploadPackPattern = "/{repository}.git/git-upload-pa
 bool reads_objects(const Route& route) {
   static const std::array kPatterns = {std::string(kUploadPackPattern),
                                        std::string("/{repository}.git/info/refs"),
+                                       make_native_pattern(wire::kBinaryBlobsEndpoint),
                                        make_native_pattern(wire::kBundlePieceEndpoint),
                                        make_native_pattern(wire::kBundlePlanEndpoint),
                                        make_native_pattern(wire::kChunksEndpoint),

@@ -5,8 +5,10 @@
 #include "server/http/native_pattern.h"
 #include "server/promises/blob_sizes.h"
 #include "server/promises/reachability.h"
+#include "storage/chunk_reader.h"
 #include "util/outage.h"
 #include "util/schema.h"
+#include "wire/large_files.h"
 #include "wire/promised_objects.h"
 #include "wire/promised_objects.pb.h"
 #include "wire/promises.h"
@@ -75,6 +77,39 @@ Bytes serve_reachability(const PromiseRouteParts& parts, Repository& repository,
     }
   }
   return response.SerializeAsString();
+}
+
+// Of a chunked blob it reads only the first chunk.
+bool starts_like_binary_file(const storage::ObjectReader& reader, storage::Ordinal blob) {
+  Bytes start;
+  MemorySink output(start);
+  if (reader.get_info(blob).is_chunked) {
+    git::Manifest manifest = storage::read_manifest(reader, blob);
+    manifest.chunks.resize(1);
+    storage::write_decoded_chunks(storage::locate_chunks(reader, manifest), output);
+  } else {
+    reader.write_content(blob, output);
+  }
+  return start.find('\0') != Bytes::npos;
+}
+
+Bytes serve_binary_blobs(const PromiseRouteParts& parts, Repository& repository,
+                         net::Request& request, const net::Response& /*response*/) {
+  auto list =
+      wire::IdList::decode(request.read_body(wire::kMaxRequestBytes), ErrorCode::invalid_input);
+  repository.check_algorithm(list.algorithm);
+  if (list.ids.size() > wire::kMaxClassifiedBlobCount) {
+    throw Error(ErrorCode::limit_exceeded, "the request names {} blobs; the limit is {}",
+                list.ids.size(), wire::kMaxClassifiedBlobCount);
+  }
+  const storage::ObjectReader reader = repository.open_reader(list.ids);
+  const auto ticket = parts.admission.admit(CostClass::bulk);
+  std::erase_if(list.ids, [&](const git::ObjectId& id) {
+    const std::optional<storage::Ordinal> ordinal = reader.find(id);
+    return !ordinal || reader.get_type(*ordinal) != git::ObjectType::blob ||
+           !starts_like_binary_file(reader, *ordinal);
+  });
+  return list.encode();
 }
 
 // After an administrator has removed pins, no new pin may revive what has thereby expired, or a
@@ -196,6 +231,7 @@ void register_promise_routes(Router& router, const PromiseRouteParts& parts) {
        }});
   for (const auto& [endpoint, serve] : {std::pair(wire::kSurveyEndpoint, &serve_survey),
                                         std::pair(wire::kReachabilityEndpoint, &serve_reachability),
+                                        std::pair(wire::kBinaryBlobsEndpoint, &serve_binary_blobs),
                                         std::pair(wire::kPinsEndpoint, &serve_pins)}) {
     router.add_route(
         {.method = "POST",

@@ -15,7 +15,9 @@ class ScratchIndex {
  public:
   // It has the entries of `paths`, and of the attribute files that apply to them.
   ScratchIndex(LocalRepository& repository, const std::vector<std::string>& paths)
-      : directory_(repository.get_directory()), path_(directory_.git_dir / "weir-scratch-index") {
+      : directory_(repository.get_directory()),
+        path_(directory_.git_dir / "weir-scratch-index"),
+        has_index_hook_(repository.get_hooks().contains("post-index-change")) {
     const auto index = EncodedIndex::read(repository.get_index_path(), directory_.algorithm);
     std::set<std::string> copied_paths(paths.begin(), paths.end());
     for (const std::string& path : paths) {
@@ -47,6 +49,12 @@ class ScratchIndex {
       command.arguments.push_back("-c");
       command.arguments.push_back(key + "=false");
     }
+    // That hook is not meant for a private index.
+    if (has_index_hook_) {
+      command.arguments.insert(command.arguments.end(), {"-c", "core.hooksPath=" + path_.string()});
+      std::ranges::move(list_hook_disabling_options({"post-index-change"}),
+                        std::back_inserter(command.arguments));
+    }
     std::ranges::copy(arguments, std::back_inserter(command.arguments));
     command.arguments.insert(command.arguments.end(), {"-z", "--stdin"});
     run_git(directory_, command);
@@ -59,6 +67,7 @@ class ScratchIndex {
  private:
   const GitDirectory& directory_;
   const Path path_;
+  const bool has_index_hook_;
   Bytes input_;
 };
 

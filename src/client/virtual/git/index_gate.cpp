@@ -311,12 +311,13 @@ void IndexGate::generate_index_file(const proto::CheckoutState& checkout, const 
   std::optional<StagedFile> staged;
   const Config config = Config::load(directory_);
   const auto write_index = [&] {
-    LocalFileVerifier verifier(directory_, config, objects_, nodes_);
+    LocalFileVerifier verifier(directory_, config, objects_, nodes_, verified_files_);
     staged.emplace(directory_.get_weir_directory() / "locks");
     generate_index(nodes_, catalog_, verifier, checkout, change_log_.get_token(),
                    read_untracked_cache_scope(directory_, config, workspace_.locate().work_tree),
                    staged->get_file());
     staged->get_file().sync();
+    verified_files_ = verifier.take_verified_files();
   };
   const uint64_t commit_count = get_commit_count();
   const FileTime start_time = get_file_clock_time();

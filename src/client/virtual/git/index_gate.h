@@ -15,6 +15,7 @@
 
 #include <condition_variable>
 
+#include "client/virtual/git/local_file_verifier.h"
 #include "client/virtual/state/locked_workspace.h"
 #include "client/virtual/tree/change_log.h"
 #include "client/virtual/tree/node_table.h"
@@ -74,6 +75,7 @@ class IndexGate {
   std::mutex mutex_;
   std::condition_variable head_moved_;
   std::optional<StatData> generated_file_;  // Git replaces the file to change it.
+  VerifiedFiles verified_files_;            // As of the last generated index.
   bool is_closed_ = false;
   bool has_served_index_ = false;
   bool has_hook_index_ = false;

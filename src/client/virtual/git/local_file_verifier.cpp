@@ -22,6 +22,17 @@ File open_local_file(const GitDirectory& directory, NodeId id) {
 
 bool LocalFileVerifier::verify_file(NodeId node_id, const std::string& path, const StatData& stat,
                                     const git::ObjectId& blob) {
+  const auto earlier = earlier_files_.find(node_id);
+  const bool is_known = earlier != earlier_files_.end() && earlier->second == std::pair(stat, blob);
+  if (!is_known && !compare_file(node_id, path, stat, blob)) {
+    return false;
+  }
+  verified_files_[node_id] = {stat, blob};
+  return true;
+}
+
+bool LocalFileVerifier::compare_file(NodeId node_id, const std::string& path, const StatData& stat,
+                                     const git::ObjectId& blob) {
   try {
     const File file = open_local_file(directory_, node_id);
     const auto is_settled = [&](uint32_t seconds) {

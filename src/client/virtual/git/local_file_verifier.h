@@ -6,14 +6,22 @@
 
 namespace weir::client {
 
+// The stat data and the blob with which each local file was found unmodified.
+using VerifiedFiles = absl::flat_hash_map<NodeId, std::pair<StatData, git::ObjectId>>;
+
 // Decides whether an index entry may have the stat data of a file that has been written in a mount.
 // It sends no request to the mount or to the server. Not thread-safe.
 class LocalFileVerifier {
  public:
-  // The references must outlive it.
+  // The references must outlive it. It does not read a file again that `earlier_files` covers.
   LocalFileVerifier(const GitDirectory& directory, const Config& config,
-                    const git::ObjectSource& objects, NodeTable& nodes)
-      : directory_(directory), config_(config), objects_(objects), nodes_(nodes) {}
+                    const git::ObjectSource& objects, NodeTable& nodes,
+                    const VerifiedFiles& earlier_files)
+      : directory_(directory),
+        config_(config),
+        objects_(objects),
+        nodes_(nodes),
+        earlier_files_(earlier_files) {}
 
   // Whether the local file of `node_id`, which is at `path` and had `stat`, is a checkout of `blob`
   // or would be stored as it, and any later write changes that stat data. Git compares whole
@@ -21,7 +29,12 @@ class LocalFileVerifier {
   bool verify_file(NodeId node_id, const std::string& path, const StatData& stat,
                    const git::ObjectId& blob);
 
+  // The files for which verify_file() has returned true.
+  VerifiedFiles take_verified_files() { return std::move(verified_files_); }
+
  private:
+  bool compare_file(NodeId node_id, const std::string& path, const StatData& stat,
+                    const git::ObjectId& blob);
   bool has_content(const File& file, const std::string& path, const git::ObjectId& blob);
   std::optional<Bytes> read_attribute_file(const std::string& path);
 
@@ -29,6 +42,8 @@ class LocalFileVerifier {
   const Config& config_;
   const git::ObjectSource& objects_;
   NodeTable& nodes_;
+  const VerifiedFiles& earlier_files_;
+  VerifiedFiles verified_files_;
   std::optional<Attributes> attributes_;
 };
 

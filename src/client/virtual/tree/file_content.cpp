@@ -36,12 +36,24 @@ struct stat FileTree::change_status(NodeId id, const StatusChange& change) {
   return nodes_.run_locked([&] {
     VirtualNode& node = nodes_.get_node(id);
     check_not_superseded(node);
+    // Git would download a file that still has its blob, to compare it. So it learns only of a
+    // change of the executable bit, and a chmod(2) leaves the stat data that its index has.
+    const bool has_blob = S_ISREG(node.mode) && !node.has_local_file();
+    const uint32_t old_git_mode = has_blob ? node.get_git_mode() : 0;
     if (!node.has_local_file() || change.permissions) {
       TransactionBuilder changes;
-      apply_change(change, changes.set_node_durably(node));
+      proto::NodeRecord& record = changes.set_node_durably(node);
+      apply_change(change, record);
+      if (has_blob && change.modification_time.tv_nsec == UTIME_OMIT) {
+        record.set_change_time(node.change_time);
+      }
       nodes_.commit(changes);
     }
-    const absl::Cleanup record = [&] { record_content_change(node); };
+    const absl::Cleanup record = [&] {
+      if (!has_blob || node.get_git_mode() != old_git_mode) {
+        record_content_change(node);
+      }
+    };
     if (node.has_local_file()) {
       nodes_.get_files().open_file(id)->set_times(change.access_time, change.modification_time);
     }

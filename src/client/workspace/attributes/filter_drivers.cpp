@@ -222,6 +222,8 @@ EncodedIndex FilterDrivers::run_checkout(std::span<const IndexRecord> files,
     if (hooks_.contains("post-index-change")) {
       command.arguments.insert(command.arguments.end(),
                                {"-c", "core.hooksPath=" + (scratch / "hooks").string()});
+      std::ranges::move(list_hook_disabling_options({"post-index-change"}),
+                        std::back_inserter(command.arguments));
     }
     std::ranges::copy(overrides.added_environment, std::back_inserter(command.added_environment));
     std::ranges::copy(overrides.arguments, std::back_inserter(command.arguments));

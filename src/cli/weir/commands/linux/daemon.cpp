@@ -91,6 +91,22 @@ Milliseconds renew_pins(const client::GitDirectory& directory, bool is_mounted, 
              : Milliseconds();
 }
 
+// An unmount moves the Git directory that such a worktree names. The renewal for the workspace
+// itself covers all of its worktrees.
+bool is_worktree_of_unmounted_workspace(const Path& work_tree) {
+  constexpr std::string_view kPrefix = "gitdir: ";
+  const Bytes text = is_regular_file(work_tree / ".git") ? read_file(work_tree / ".git") : "";
+  if (!text.starts_with(kPrefix)) {
+    return false;
+  }
+  const Path git_directory = work_tree / split_trimmed_lines(text).front().substr(kPrefix.size());
+  const auto is_outer_name = [](const Path& name) {
+    return client::is_outer_git_directory_name(name.string());
+  };
+  return std::ranges::any_of(git_directory.list_names(), is_outer_name) &&
+         try_get_entry_type(git_directory) == FileType::absent;
+}
+
 // The workspace may have been removed. A virtual one may be mounted or unmounted meanwhile, so no
 // process enters its mount.
 Milliseconds renew_pins(const Path& work_tree, Console& console) {
@@ -99,7 +115,7 @@ Milliseconds renew_pins(const Path& work_tree, Console& console) {
     return renew_pins(client::open_pinned_git_directory(git_directory.get_path()),
                       client::is_mount_live(work_tree), console);
   }
-  return exists(work_tree / ".git")
+  return exists(work_tree / ".git") && !is_worktree_of_unmounted_workspace(work_tree)
              ? renew_pins(client::GitDirectory::open(work_tree), /*is_mounted=*/false, console)
              : Milliseconds();
 }

@@ -1,0 +1,186 @@
+"""Daily commands keep and download only what they need, and stock Git's defaults do no harm."""
+
+import os
+import random
+import re
+import stat
+from pathlib import Path
+
+import pytest
+from support import run_weir
+from support.git import Git, find_git_program
+from support.mounts import MeteredOrigin
+from support.programs import make_environment
+from support.users import HERO
+from support.workspaces import Workspace, make_submodule
+
+MEBIBYTE = 1 << 20
+
+
+@pytest.fixture
+def newest_environment(tmp_path):
+    program = find_git_program("newest")
+    search_path = make_environment()["PATH"]
+    config_path = tmp_path / "config"
+    return {"PATH": f"{program.parent}:{search_path}", "GIT_CONFIG_GLOBAL": str(config_path)}
+
+
+@pytest.fixture
+def metered_origin(git, start_cluster, tmp_path):
+    return MeteredOrigin(git, tmp_path, start_cluster(voters=1))
+
+
+def make_content(seed, byte_count):
+    return random.Random(seed).randbytes(byte_count)
+
+
+def measure_objects(workspace):
+    paths = (workspace.path / ".git/objects").rglob("*")
+    return sum(path.stat().st_size for path in paths if path.is_file())
+
+
+@pytest.mark.parametrize("file_bytes", [MEBIBYTE, 9 * MEBIBYTE])
+@pytest.mark.parametrize("is_replayed", [False, True])
+def test_submitted_versions_are_evicted(origin, file_bytes, is_replayed):
+    origin.commit({HERO: "0"})
+    workspace = origin.clone()
+    for version in range(3):
+        if is_replayed:
+            origin.source.run("fetch", "-q", origin.url, "+main:main")
+            origin.commit({"other": str(version)})
+        (workspace.path / HERO).write_bytes(make_content(version, file_bytes))
+        workspace.run_weir("submit", "-m", "Repaint")
+    (workspace.path / "draft").write_text("only here")
+    workspace.run_weir("add", "draft")
+    workspace.run_weir("evict")
+    assert file_bytes < measure_objects(workspace) < 1.5 * file_bytes
+    workspace.run("gc", "-q")
+    workspace.check_integrity()
+    assert workspace.get_output("show", ":draft") == "only here"
+    old_commit = "HEAD~4" if is_replayed else "HEAD~2"
+    assert workspace.get_output("cat-file", "-s", f"{old_commit}:{HERO}") == str(file_bytes)
+
+
+def test_pull_downloads_nothing_outside_the_profile(origin):
+    origin.commit({"src/main.c": "1", HERO: make_content(1, MEBIBYTE)})
+    workspace = origin.clone("--sparse-file", origin.write_sparse_file("src"))
+    origin.commit({HERO: make_content(2, MEBIBYTE)})
+    workspace.run("pull", "--rebase", "--autostash")
+    assert measure_objects(workspace) < MEBIBYTE
+
+
+@pytest.mark.parametrize("options", [(), ("--virtual",)])
+def test_sync_makes_the_lockable_files_of_git_read_only(origin, daemon, options):
+    names = ["pulled.psd", "restored.psd", "edited.psd", "locked.psd", "plain"]
+    origin.commit({".gitattributes": "*.psd lockable\n", **dict.fromkeys(names, "1")})
+    workspace = origin.clone(*options)
+    origin.commit({name: "2" for name in names if name != "restored.psd"})
+    (workspace.path / "restored.psd").unlink()
+    workspace.run("restore", "restored.psd")
+    workspace.run("pull", "-q", "--rebase", "--autostash")
+    workspace.run_weir("lock", "locked.psd")
+    (workspace.path / "edited.psd").write_text("mine")
+    workspace.run_weir("sync")
+    modes = {name: (workspace.path / name).stat().st_mode for name in names}
+    assert [name for name in names if modes[name] & stat.S_IWUSR] == names[2:]
+
+
+def test_forced_sync_runs_no_configured_hook_in_a_submodule(origin, library, newest_environment):
+    env = newest_environment
+    workspace = origin.clone("--recurse-submodules", env=env)
+    marker = origin.directory / "hook-ran"
+    for event in ("post-checkout", "post-index-change", "reference-transaction"):
+        workspace.run("-C", "lib", "config", "--add", "hook.generate.event", event)
+    workspace.run("-C", "lib", "config", "hook.generate.command", f"touch {marker}; true")
+    origin.commit({"lib": make_submodule(library.commit({"file": "later"}))})
+    workspace.run_weir("sync", "--force", "--clean", "--recurse-submodules", env=env)
+    assert (workspace.path / "lib/file").read_text() == "later" and not marker.exists()
+
+
+def test_submodules_are_usable_where_reftable_is_the_default(origin, library, newest_environment):
+    Path(newest_environment["GIT_CONFIG_GLOBAL"]).write_text("[init]\ndefaultRefFormat=reftable\n")
+    workspace = origin.clone("--recurse-submodules", env=newest_environment)
+    workspace.run_weir("verify", "--clean", env=newest_environment)
+
+
+def test_remote_object_info_works_in_a_workspace(origin):
+    origin.commit({HERO: "old!"})
+    origin.commit({HERO: "newer"})
+    workspace = Workspace(Git(find_git_program("newest")), origin.clone().path)
+    request = f"remote-object-info origin {workspace.resolve_revision(f'HEAD^:{HERO}')}\n"
+    assert workspace.get_output("cat-file", "--batch-command=%(objectsize)", stdin=request) == "4"
+
+
+def test_change_of_metadata_in_a_mount_downloads_nothing(metered_origin, daemon):
+    files = {f"{number}.umap": make_content(number, MEBIBYTE) for number in range(3)}
+    metered_origin.commit({".gitattributes": "*.umap lockable\n", **files})
+    workspace = metered_origin.mount("mount")
+    assert workspace.get_git_status() == []
+    sent_bytes = metered_origin.get_sent_bytes()
+    workspace.run_weir("edit", "*.umap")
+    os.utime(workspace.path / "0.umap")
+    for mode, expected_status in [(0o755, [" M 1.umap"]), (0o600, [])]:
+        (workspace.path / "1.umap").chmod(mode)
+        assert workspace.get_git_status() == expected_status
+    workspace.run_weir("status")
+    workspace.run_weir("unlock", "--all")
+    assert metered_origin.get_sent_bytes() - sent_bytes < MEBIBYTE
+
+
+def test_mount_downloads_no_binary_file_under_text_auto(metered_origin, daemon):
+    files = {f"{size}.bin": b"\0\n" + make_content(1, size * MEBIBYTE) for size in (1, 9)}
+    rules = "* text=auto eol=crlf\n*.forced text\n"
+    metered_origin.commit({".gitattributes": rules, "a.c": "1\n", "a.forced": b"\0\n", **files})
+    sent_bytes = metered_origin.get_sent_bytes()
+    workspace = metered_origin.mount("mount")
+    assert workspace.get_git_status() == []
+    assert metered_origin.get_sent_bytes() - sent_bytes < MEBIBYTE
+    metered_origin.check_workspace(workspace, "main")
+
+
+def test_mount_hashes_a_committed_file_only_once(origin, daemon):
+    origin.commit({"code": "0"})
+    workspace = origin.clone("--virtual")
+    (workspace.path / "level").write_bytes(make_content(1, 6 * MEBIBYTE))
+    workspace.run_weir("submit", "-m", "Add a level")
+    origin.source.run("fetch", "-q", origin.url, "+main:main")
+
+    def count_read_bytes():
+        text = Path(f"/proc/{daemon.list_mount_pids()[0]}/io").read_text()
+        return int(re.search(r"rchar: (\d+)", text)[1])
+
+    for number in range(3):
+        origin.commit({"code": f"version {number}"})
+        read_bytes = count_read_bytes()
+        workspace.run_weir("sync")
+        assert workspace.get_git_status() == []
+    assert count_read_bytes() - read_bytes < 3 * MEBIBYTE
+    with open(workspace.path / "level", "r+b") as file:
+        file.write(b"edit")
+    origin.commit({"code": "last"})
+    workspace.run_weir("sync")
+    assert workspace.get_git_status() == [" M level"]
+
+
+def test_pins_are_renewed_beside_a_worktree_of_an_unmounted_workspace(origin, daemon, tmp_path):
+    origin.commit({"code": "0"})
+    workspace = origin.clone("--virtual")
+    workspace.run("worktree", "add", "-q", "-b", "hotfix", tmp_path / "hotfix")
+    run_weir("-C", tmp_path / "hotfix", "fetch")
+    run_weir("unmount", workspace.path)
+    run_weir("daemon", "renew-pins")
+
+
+def test_unlocking_submit_ignores_the_history_since_an_old_branch(origin, tmp_path):
+    base = origin.commit({HERO: "0", "art/villain.psd": "0"})
+    origin.commit({"other": "1"})
+    workspace = origin.clone()
+    workspace.run_weir("lock", HERO, "art/villain.psd")
+    workspace.run("switch", "-q", "-c", "sketch", base)
+    workspace.commit_files({"art/villain.psd": "sketch"})
+    workspace.run("switch", "-q", "main")
+    workspace.commit_files({HERO: "1"})
+    workspace.run_weir("submit", "--unlock", env={"GIT_TRACE": str(tmp_path / "trace")})
+    walks = [line for line in (tmp_path / "trace").read_text().splitlines() if "rev-list" in line]
+    assert walks and not any("--reverse" in line for line in walks)
+    assert [lock["path"] for lock in workspace.get_json("locks")["locks"]] == ["art/villain.psd"]
