@@ -1,5 +1,6 @@
 """Daily commands keep and download only what they need, and stock Git's defaults do no harm."""
 
+import base64
 import os
 import random
 import re
@@ -169,6 +170,37 @@ def test_pins_are_renewed_beside_a_worktree_of_an_unmounted_workspace(origin, da
     run_weir("-C", tmp_path / "hotfix", "fetch")
     run_weir("unmount", workspace.path)
     run_weir("daemon", "renew-pins")
+
+
+def test_clone_of_the_root_files_fetches_no_deeper_trees(origin):
+    origin.commit({"Jenkinsfile": "1", **{f"a/{number}/file": str(number) for number in range(20)}})
+    options = ["--depth", "1", "--filter", "tree:0", "--sparse-file", origin.write_sparse_file()]
+    workspace = origin.clone(*options)
+    origin.commit({"Jenkinsfile": "2", "a/0/file": "changed"})
+    workspace.run_weir("sync")
+    types = workspace.get_output("cat-file", "--batch-all-objects", "--batch-check=%(objecttype)")
+    assert types.split().count("tree") <= 4 and workspace.get_git_status() == []
+
+
+def test_submit_of_a_stock_partial_clone_downloads_no_history(origin, git, tmp_path):
+    origin.commit({"README": "1", HERO: make_content(1, MEBIBYTE)})
+    clone = git.clone(origin.url, tmp_path / "clone", "--filter=blob:none", "--sparse")
+    for number in range(3):
+        origin.commit({"notes": str(number)})
+    clone.commit_files({"README": "2"})
+    clone.run("push", "-q", "origin", "HEAD:refs/submit/main")
+    assert measure_objects(clone) < MEBIBYTE
+
+
+def test_lfs_lock_is_refused_to_a_clone_that_lacks_the_latest_edit(origin, git, tmp_path):
+    origin.commit({HERO: "1", "art/tree.psd": "1"})
+    header = "http.extraHeader=Authorization: Basic " + base64.b64encode(b"ada:unused").decode()
+    clone = git.clone(origin.url, tmp_path / "clone", "--config", header)
+    origin.commit({HERO: "2"})
+    clone.run("lfs", "lock", "art/tree.psd")
+    assert "lacks the latest edit" in clone.run("lfs", "lock", HERO, check=False).stderr
+    clone.run("pull", "-q")
+    clone.run("lfs", "lock", HERO)
 
 
 def test_unlocking_submit_ignores_the_history_since_an_old_branch(origin, tmp_path):

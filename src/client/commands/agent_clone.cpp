@@ -22,12 +22,12 @@ void apply_agent_defaults(const AgentOverrides& overrides, const Config& user_co
   if (overrides.retry_timeout) {
     parse_duration(*overrides.retry_timeout);
   }
-  add_setting("index.sparse", overrides.has_sparse_index, true);
+  add_setting("index.sparse", options.has_sparse_index, true);
   add_setting("weir.keepBlobs", overrides.keeps_blobs, false);
   add_setting("weir.retryTimeout", overrides.retry_timeout, kRetryTimeout);
 
   const bool has_sparse_index =
-      overrides.has_sparse_index.value_or(user_config.get_bool("index.sparse").value_or(true));
+      options.has_sparse_index.value_or(user_config.get_bool("index.sparse").value_or(true));
   const bool follows_refs =
       !options.follow_patterns.empty() || !user_config.get_all("weir.follow").empty();
   const bool needs_all_trees = !has_sparse_index || follows_refs;

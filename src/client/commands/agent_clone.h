@@ -10,7 +10,6 @@ namespace weir::client {
 struct AgentOverrides {
   std::optional<uint32_t> depth;  // Zero is the whole history.
   std::optional<std::string> filter;
-  std::optional<bool> has_sparse_index;
   std::optional<bool> keeps_blobs;
   std::optional<std::string> retry_timeout;
 };

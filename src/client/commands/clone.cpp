@@ -6,6 +6,7 @@
 
 #include "client/commands/after_checkout.h"
 #include "client/commands/clone_builder.h"
+#include "client/commands/git_tuning.h"
 #include "client/commands/virtual_clone.h"
 #include "client/location/mount_table.h"
 #include "client/location/virtual_workspace.h"
@@ -140,6 +141,7 @@ CloneResult clone(const CloneOptions& options, Progress& progress) {
   if (options.is_virtual) {
     check_fuse_available();
   }
+  check_git_version(options);
   const Config user_config = Config::load_global();
   CloneBuilder builder(options, user_config, progress);
   if (is_unfinished) {
@@ -165,11 +167,12 @@ CloneResult clone(const CloneOptions& options, Progress& progress) {
                  progress);
     return result;
   }
-  finish_clone(LocalRepository({.work_tree = destination,
-                                .git_dir = destination / ".git",
-                                .common_dir = destination / ".git",
-                                .algorithm = builder.get_algorithm()}),
-               options.recurses_submodules, progress);
+  const LocalRepository repository({.work_tree = destination,
+                                    .git_dir = destination / ".git",
+                                    .common_dir = destination / ".git",
+                                    .algorithm = builder.get_algorithm()});
+  tune_large_workspace(repository, options, progress);
+  finish_clone(repository, options.recurses_submodules, progress);
   return builder.get_result();
 }
 

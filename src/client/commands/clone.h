@@ -16,6 +16,10 @@ struct CloneOptions {
   uint32_t depth = 0;
   std::vector<std::string> follow_patterns;  // For weir.follow.
   std::vector<ConfigChange> settings;        // For the new repository.
+  // --sparse-index or --no-sparse-index. Unset leaves it to index.sparse, and then to Git's
+  // version.
+  std::optional<bool> has_sparse_index;
+  bool is_agent = false;
   bool skips_flush = false;
   bool is_virtual = false;
   std::vector<std::string> output_directories;  // Of a virtual workspace.

@@ -4,6 +4,7 @@
 
 #include "client/commands/concurrent_checkout.h"
 #include "client/commands/fetch.h"
+#include "client/commands/git_tuning.h"
 #include "client/commands/sync_checkout.h"
 #include "client/commands/workspace_lock.h"
 #include "client/fetch/checked_fetch.h"
@@ -38,7 +39,9 @@ std::string describe_clone(const CloneOptions& options) {
   for (const auto& [key, values] : options.settings) {
     text += fmt::format("\n{}={}", key, fmt::join(values, ","));
   }
-  return text;
+  return options.has_sparse_index
+             ? fmt::format("{}\nsparse index: {}", text, *options.has_sparse_index)
+             : text;
 }
 
 // Otherwise the history brings blobs of the checkout, which must not be downloaded twice.
@@ -96,6 +99,7 @@ void CloneBuilder::create_repository(const Path& work_tree) {
   settings.push_back({"gc.autoPackLimit", {"200"}});
   std::ranges::copy(options_.settings, std::back_inserter(settings));
   update_config(directory, settings);
+  configure_sparse_index(directory, options_, user_config_);
   write_file_atomically(directory.git_dir / kUnfinishedMarker, describe_clone(options_));
   is_new_ = true;
 }

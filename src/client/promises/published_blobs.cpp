@@ -1,7 +1,7 @@
 #include "client/promises/published_blobs.h"
 
-#include "client/promises/pins.h"
 #include "client/host_store/host_store.h"
+#include "client/promises/pins.h"
 #include "client/store/pack_writer.h"
 #include "client/store/promisor_objects.h"
 #include "git/tree.h"

@@ -6,6 +6,7 @@
 #include "replication/model/refs.h"
 #include "server/auth/lock_rights.h"
 #include "server/http/json_body.h"
+#include "server/locks/last_fetches.h"
 #include "server/locks/lock_service.h"
 #include "server/locks/routes.h"
 #include "util/text.h"
@@ -33,8 +34,10 @@ json to_json(const LockRecord& lock) {
 // One request. Each public method returns the body of the response.
 class LfsExchange {
  public:
-  LfsExchange(const LockRouteParts& parts, net::Request& request, net::Response& response)
+  LfsExchange(const LockRouteParts& parts, LastFetches& fetches, net::Request& request,
+              net::Response& response)
       : parts_(parts),
+        fetches_(fetches),
         request_(request),
         response_(response),
         repository_(parts.repositories.get_repository(request)),
@@ -45,8 +48,7 @@ class LfsExchange {
     const json body = read_json_object(request_);
     const std::string path = get_string_field(body, "path");
     const std::string branch = get_branch(body);
-    const std::vector<LockRecord> conflicts =
-        begin_transaction().acquire_locks({path}, branch, find_bases(branch), /*is_forced=*/false);
+    const std::vector<LockRecord> conflicts = acquire_lock(path, branch);
     if (!conflicts.empty()) {
       response_.status = net::get_http_status(ErrorCode::conflict);
       return {{"lock", to_json(conflicts.front())},
@@ -175,6 +177,27 @@ class LfsExchange {
     return id ? find_lock(*refs_.state, refs_.record.id, *id) : std::nullopt;
   }
 
+  // The user may have fetched from another node since, so a refusal is not repeated.
+  std::vector<LockRecord> acquire_lock(const std::string& path, const std::string& branch) {
+    const auto fetched_tip = fetches_.find_tip(refs_.record.id, request_.identity);
+    std::vector<git::ObjectId> bases = find_bases(branch);
+    const bool is_outdated = fetched_tip && !bases.empty() && bases.front() != fetched_tip &&
+                             bases == find_bases(get_head_branch(*refs_.state, refs_.record));
+    if (is_outdated) {
+      bases = {*fetched_tip};
+    }
+    try {
+      return begin_transaction().acquire_locks({path}, branch, bases, /*is_forced=*/false);
+    } catch (const Error& error) {
+      if (!is_outdated || error.get_code() != ErrorCode::conflict) {
+        throw;
+      }
+      fetches_.erase_tip(refs_.record.id, request_.identity);
+      throw Error(ErrorCode::conflict, "{}\nRun 'git pull --rebase --autostash', and lock again.",
+                  error.what());
+    }
+  }
+
   // The API names a branch and no commit. One that was never pushed stands for the default branch.
   std::vector<git::ObjectId> find_bases(const std::string& branch) const {
     for (const std::string& candidate : {branch, get_head_branch(*refs_.state, refs_.record)}) {
@@ -210,6 +233,7 @@ class LfsExchange {
   }
 
   const LockRouteParts& parts_;
+  LastFetches& fetches_;
   net::Request& request_;
   net::Response& response_;
   const RepositoryPointer repository_;
@@ -217,11 +241,11 @@ class LfsExchange {
 };
 
 // Git LFS shows an error's message only if it is JSON.
-void serve_request(const LockRouteParts& parts, json (LfsExchange::*serve)(), net::Request& request,
-                   net::Response& response) {
+void serve_request(const LockRouteParts& parts, const std::shared_ptr<LastFetches>& fetches,
+                   json (LfsExchange::*serve)(), net::Request& request, net::Response& response) {
   json body;
   try {
-    body = (LfsExchange(parts, request, response).*serve)();
+    body = (LfsExchange(parts, *fetches, request, response).*serve)();
   } catch (const Error& error) {
     // Its clients read status 409 as "there is a lock", and expect that lock in the body.
     const bool is_refusal = error.get_code() == ErrorCode::conflict;
@@ -245,9 +269,11 @@ void refuse_objects(net::Request& /*request*/, net::Response& response) {
 }  // namespace
 
 void register_lfs_lock_routes(Router& router, const LockRouteParts& parts) {
+  const auto fetches = std::make_shared<LastFetches>();
+  LastFetches::observe_routes(fetches, router, parts);
   const auto add_route = [&](const char* method, const char* suffix, Access access, auto serve) {
     router.add_route({method, fmt::format("/{{repository}}.git/info/lfs/locks{}", suffix), access,
-                      std::bind_front(serve_request, parts, serve)});
+                      std::bind_front(serve_request, parts, fetches, serve)});
   };
   add_route("POST", "", Access::write, &LfsExchange::create_lock);
   add_route("GET", "", Access::read, &LfsExchange::list_locks);

@@ -17,7 +17,8 @@ struct LockRouteParts {
 // The endpoints of wire/locks.h.
 void register_lock_routes(Router& router, const LockRouteParts& parts);
 
-// The Git LFS locking API, under URL/NAME.git/info/lfs/locks.
+// The Git LFS locking API, under URL/NAME.git/info/lfs/locks. Call it after the routes that fetch
+// and push have been added.
 void register_lfs_lock_routes(Router& router, const LockRouteParts& parts);
 
 }  // namespace weir::server

@@ -8,6 +8,7 @@
 #include "server/push/push_forwarder.h"
 #include "server/push/push_reporter.h"
 #include "server/push/read_ahead_source.h"
+#include "server/push/recent_ancestors.h"
 #include "server/push/resend_check.h"
 #include "server/push/submit_push.h"
 #include "server/repository/disk_probe.h"
@@ -57,6 +58,14 @@ void discard_rest_after_failure(Source& source) {
   }
 }
 
+// The libraries call themselves git/1.0, git/dulwich/VERSION or git/2.0 (libgit2 VERSION), and may
+// take ".have" for the name of a ref.
+bool is_stock_git(const net::Request& request) {
+  const std::string agent(request.headers.find("User-Agent").value_or(""));
+  return (agent.starts_with("git/2.") || agent.starts_with("git/3.")) &&
+         agent.find("libgit2") == std::string::npos;
+}
+
 void advertise_refs(const ReceivePackRouteParts& parts, net::Request& request,
                     net::Response& response) {
   const RepositoryPointer repository = parts.repositories.get_repository(request);
@@ -77,6 +86,10 @@ void advertise_refs(const ReceivePackRouteParts& parts, net::Request& request,
   };
   if (!request.headers.find(kRepairHeader)) {
     replication::visit_refs(*refs.state, refs.record.id, "refs/", write_ref);
+    for (const git::ObjectId& id : is_stock_git(request) ? list_recent_ancestors(*repository, refs)
+                                                         : std::vector<git::ObjectId>()) {
+      write_ref(".have", {id});
+    }
   }
   if (!capabilities.empty()) {
     write_ref("capabilities^{}", {git::ObjectId(repository->get_algorithm())});

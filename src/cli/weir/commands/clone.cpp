@@ -23,7 +23,6 @@ struct Arguments {
   std::optional<std::string> directory;
   SelectionOptions selection;
   std::optional<std::string> read_list;
-  bool is_agent = false;
   client::AgentOverrides overrides;  // The depth and the filter also apply without --agent.
 };
 
@@ -33,7 +32,7 @@ void run_clone(Arguments& arguments, Console& console) {
   options.destination =
       arguments.directory.value_or(name.extension() == ".git" ? name.stem() : name);
   options.selection = arguments.selection.read_selection().value_or(client::Selection());
-  if (arguments.is_agent) {
+  if (options.is_agent) {
     client::apply_agent_defaults(arguments.overrides, client::Config::load_global(), options);
   } else if (arguments.overrides.depth == 0) {
     throw Error(ErrorCode::invalid_input,
@@ -66,14 +65,9 @@ void run_clone(Arguments& arguments, Console& console) {
 void add_agent_options(CLI::App& command, Arguments& arguments) {
   client::AgentOverrides& overrides = arguments.overrides;
   CLI::Option* is_agent = command.add_flag(
-      "--agent", arguments.is_agent,
+      "--agent", arguments.clone.is_agent,
       "For a build agent: depth 1, only the profile's trees, a sparse index, no second copy of the "
       "files, and 30 minutes of retries");
-  command
-      .add_flag_callback(
-          "--no-sparse-index", [&] { overrides.has_sparse_index = false; },
-          "List every file in the agent's index")
-      ->needs(is_agent);
   command
       .add_flag_callback(
           "--keep-blobs", [&] { overrides.keeps_blobs = true; },
@@ -105,6 +99,11 @@ void add_clone_command(CLI::App& app, Console& console) {
       ->type_name("N")
       ->check(CLI::Range(0, INT32_MAX).description(""));
   add_agent_options(*command, *arguments);
+  command->add_flag_function(
+      "--sparse-index,!--no-sparse-index",
+      [arguments](int64_t count) { arguments->clone.has_sparse_index = count > 0; },
+      "Make Git's commands follow the profile's size, and require Git 2.56; default: with a "
+      "profile, for each Git from 2.56 on");
   arguments->selection.add_to(*command);
   add_read_list_option(*command, arguments->read_list);
   command

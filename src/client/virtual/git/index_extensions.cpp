@@ -2,36 +2,15 @@
 
 #include <algorithm>
 
+#include "client/workspace/index/file_monitor_extension.h"
 #include "client/workspace/index/index_record.h"
 #include "git/hasher.h"
 
 namespace weir::client {
 namespace {
 
-constexpr uint32_t kFileMonitorVersion = 2;
 // DIR_SHOW_OTHER_DIRECTORIES and DIR_HIDE_EMPTY_DIRECTORIES, the flags of a plain `git status`.
 constexpr uint32_t kNormalListingFlags = 6;
-constexpr size_t kWordBits = 64;
-constexpr int kLiteralCountShift = 33;
-
-// Git's EWAH bitmap, as one marker word and the words up to the last set bit.
-Bytes encode_bitmap(const std::vector<bool>& bits) {
-  const size_t bit_count = bits.rend() - std::find(bits.rbegin(), bits.rend(), true);
-  std::vector<uint64_t> words((bit_count + kWordBits - 1) / kWordBits);
-  for (size_t index = 0; index < bit_count; ++index) {
-    words[index / kWordBits] |= static_cast<uint64_t>(bits[index]) << index % kWordBits;
-  }
-  Bytes output;
-  Encoder encoder(output);
-  encoder.write_fixed<uint32_t>(bit_count);
-  encoder.write_fixed<uint32_t>(words.size() + 1);
-  encoder.write_fixed<uint64_t>(words.size() << kLiteralCountShift);
-  for (const uint64_t word : words) {
-    encoder.write_fixed(word);
-  }
-  encoder.write_fixed<uint32_t>(0);  // The index of the last marker word.
-  return output;
-}
 
 // Git hashes the rules after it has appended a line feed.
 git::ObjectId hash_rules(git::HashAlgorithm algorithm, const std::optional<Bytes>& rules) {
@@ -65,16 +44,6 @@ struct DirectoryColumns {
 };
 
 }  // namespace
-
-Bytes encode_file_monitor_extension(std::string_view token, const std::vector<bool>& is_dirty) {
-  const Bytes bitmap = encode_bitmap(is_dirty);
-  Bytes output;
-  Encoder encoder(output);
-  encoder.write_fixed(kFileMonitorVersion);
-  output.append(token).push_back('\0');
-  encoder.write_fixed<uint32_t>(bitmap.size());
-  return output + bitmap;
-}
 
 Bytes encode_untracked_cache_extension(git::HashAlgorithm algorithm,
                                        const UntrackedCacheScope& scope, UntrackedDirectory root) {

@@ -9,9 +9,6 @@
 
 namespace weir::client {
 
-// The content of FSMN. `is_dirty` says for each entry whether Git has to look at its file.
-Bytes encode_file_monitor_extension(std::string_view token, const std::vector<bool>& is_dirty);
-
 // One directory of the untracked cache. It has no untracked files, or Git has to list it.
 struct UntrackedDirectory {
   std::string name;

@@ -8,6 +8,7 @@
 #include "client/virtual/git/index_difference.h"
 #include "client/virtual/git/listing_reader.h"
 #include "client/workspace/index/cache_tree.h"
+#include "client/workspace/index/file_monitor_extension.h"
 #include "client/workspace/index/index_layout.h"
 #include "client/workspace/index/index_record.h"
 #include "git/hasher.h"

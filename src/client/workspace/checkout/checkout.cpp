@@ -427,8 +427,12 @@ class Checkout {
     const auto keeps_path = [](const FileChange& change) {
       return change.old_record && change.new_record;
     };
-    if (!std::ranges::all_of(plan_.changes, keeps_path) ||
-        index.records.size() != old_index_.records.size()) {
+    // A file monitor tells Git of each directory in which a file was added or removed. In the other
+    // cases a path can enter or leave the index while its file stays.
+    const bool is_monitored = !index.format.file_monitor_token.empty() && !is_recovery_ &&
+                              !intent_.is_forced && !intent_.changes_sparse_state;
+    if (!is_monitored && (!std::ranges::all_of(plan_.changes, keeps_path) ||
+                          index.records.size() != old_index_.records.size())) {
       index.format.invalidate_untracked_cache(index.algorithm);
     }
     index.format.resolve_undo.clear();  // As `git checkout` does.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "client/workspace/index/file_monitor_extension.h"
 #include "client/workspace/index/index_layout.h"
 #include "git/hasher.h"
 #include "platform/huge_pages.h"
@@ -47,6 +48,21 @@ void read_records(Decoder& decoder, std::optional<FileTime> mtime, EncodedIndex&
   }
 }
 
+void read_file_monitor_extension(ByteView content, EncodedIndex& index) {
+  const auto state = decode_file_monitor_extension(content, index.records.size());
+  if (!state || state->token.empty()) {
+    // It follows the untracked cache, which is current only up to the token that is dropped here.
+    index.format.invalidate_untracked_cache(index.algorithm);
+    return;
+  }
+  index.format.file_monitor_token = state->token;
+  for (size_t position = 0; position < index.records.size(); ++position) {
+    if (!state->is_dirty[position]) {
+      index.records[position].mark_monitored();
+    }
+  }
+}
+
 void read_extension(Decoder& decoder, EncodedIndex& index) {
   const ByteView name = decoder.read_raw(kCacheTreeExtension.size());
   const ByteView content = decoder.read_raw(decoder.read_fixed<uint32_t>());
@@ -59,8 +75,7 @@ void read_extension(Decoder& decoder, EncodedIndex& index) {
   } else if (name == kUntrackedCacheExtension) {
     index.format.untracked_cache = content;
   } else if (name == kFileMonitorExtension) {
-    // It follows the untracked cache, which is current only up to the token that is dropped here.
-    index.format.invalidate_untracked_cache(index.algorithm);
+    read_file_monitor_extension(content, index);
   } else if (!is_optional && name != kSparseExtension) {
     throw Error(ErrorCode::invalid_input, "the Git index needs the unsupported extension {}{}",
                 quote_text(name), name == kSplitExtension ? kSplitIndexAdvice : "");

@@ -23,6 +23,8 @@ struct IndexFormat {
   bool has_offset_table = false;
   Bytes resolve_undo;     // REUC
   Bytes untracked_cache;  // UNTR
+  // Of FSMN. It stays valid when Weir changes files, since the monitor reports those changes too.
+  std::string file_monitor_token;
 
   // Makes Git list every directory again, and leaves its untracked cache enabled.
   void invalidate_untracked_cache(git::HashAlgorithm algorithm);

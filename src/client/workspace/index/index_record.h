@@ -75,6 +75,10 @@ class IndexRecord {
     return !has_flag(kUntrusted) && get_stat().matches(status);
   }
 
+  // The file was unchanged at the time of IndexFormat::file_monitor_token. No new record is.
+  bool is_monitored() const { return has_flag(kMonitored); }
+  void mark_monitored() { flags_ |= kMonitored; }
+
   // Tells the plan of a forced checkout to write the file again. It is not stored.
   void mark_dirty() { flags_ |= kDirty; }
   bool is_dirty() const { return has_flag(kDirty); }
@@ -99,6 +103,7 @@ class IndexRecord {
   static constexpr uint16_t kRacy = 1 << 6;
   static constexpr uint16_t kUntrusted = 1 << 7;
   static constexpr uint16_t kDirty = 1 << 8;
+  static constexpr uint16_t kMonitored = 1 << 9;
 
   // At least one NUL follows the path.
   static size_t get_padded_size(size_t size) { return (size / kAlignment + 1) * kAlignment; }

@@ -4,6 +4,7 @@
 
 #include "client/store/staged_file.h"
 #include "client/workspace/index/encoded_index.h"
+#include "client/workspace/index/file_monitor_extension.h"
 #include "client/workspace/index/index_layout.h"
 #include "git/hasher.h"
 #include "platform/environment.h"
@@ -101,6 +102,13 @@ class IndexBody {
     }
     if (!format.untracked_cache.empty()) {
       add_extension(kUntrackedCacheExtension, format.untracked_cache);
+    }
+    if (!format.file_monitor_token.empty()) {
+      std::vector<bool> is_dirty(index_.records.size());
+      std::transform(index_.records.begin(), index_.records.end(), is_dirty.begin(),
+                     std::not_fn(&IndexRecord::is_monitored));
+      add_extension(kFileMonitorExtension,
+                    encode_file_monitor_extension(format.file_monitor_token, is_dirty));
     }
     if (std::ranges::any_of(index_.records, &IndexRecord::is_sparse_directory)) {
       add_extension(kSparseExtension, "");

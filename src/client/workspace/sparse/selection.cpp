@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "client/store/lock_file.h"
+#include "client/store/versioned_settings.h"
 #include "git/commit.h"
 #include "git/object_check.h"
 #include "git/tree_diff.h"
@@ -182,7 +183,11 @@ void write_sparse_state(const LocalRepository& repository, const SparseState& st
   }
   std::vector<ConfigChange> changes = {{"core.sparseCheckout", {"true"}},
                                        {"core.sparseCheckoutCone", {"true"}}};
-  if (uses_sparse_index(repository, /*is_state_written=*/true)) {
+  // Without the trees outside the profile, an older Git must not expand the index either.
+  const bool is_versioned =
+      repository.has_all_trees() &&
+      has_versioned_settings(repository.get_config(), VersionedSettings::sparse_index);
+  if (!is_versioned && uses_sparse_index(repository, /*is_state_written=*/true)) {
     changes.push_back(
         {kSparseIndexKey, {"true"}});  // It may be a default, or from the environment.
   }
