@@ -25,6 +25,12 @@ mapping[:3] = b"two"
 """
 
 
+@pytest.fixture(params=[["--virtual"], ["--virtual", "--agent"]], ids=["tracked", "untracked"])
+def options(request):
+    """Those of a clone. The mount of an agent does not track opens."""
+    return request.param
+
+
 @contextlib.contextmanager
 def store_twice(path):
     """Yields the process after its first store. It makes the second at the end of the block."""
@@ -35,18 +41,18 @@ def store_twice(path):
 
 
 @pytest.mark.parametrize("arguments", [["status", "-s"], ["diff", "--name-status", "HEAD"]])
-def test_git_sees_a_store(origin, arguments):
+def test_git_sees_a_store(origin, options, arguments):
     origin.commit({"level": os.urandom(2_000_000).hex()})
-    workspace = origin.clone("--virtual")
+    workspace = origin.clone(*options)
     assert workspace.get_git_status() == []
     with store_twice(workspace.path / "level"):
         assert workspace.get_output(*arguments).split() == ["M", "level"]
 
 
 @pytest.mark.parametrize("ending", ["stop", "unmount", "kill"])
-def test_end_of_a_mount_keeps_earlier_stores_and_fails_later_ones(origin, daemon, ending):
+def test_end_of_a_mount_keeps_earlier_stores_and_fails_later_ones(origin, daemon, options, ending):
     origin.commit({"level": "old content"})
-    workspace = origin.clone("--virtual")
+    workspace = origin.clone(*options)
     [mount_pid] = daemon.list_mount_pids()
     with store_twice(workspace.path / "level") as program:
         if ending == "stop":
@@ -61,9 +67,9 @@ def test_end_of_a_mount_keeps_earlier_stores_and_fails_later_ones(origin, daemon
     assert (workspace.path / "level").read_text() == "own content"
 
 
-def test_sync_refuses_to_replace_a_file_with_a_store(origin):
+def test_sync_refuses_to_replace_a_file_with_a_store(origin, options):
     origin.commit({"level": "old " + os.urandom(2_000_000).hex()})
-    workspace = origin.clone("--virtual")
+    workspace = origin.clone(*options)
     origin.commit({"level": "new"})
     with store_twice(workspace.path / "level"):
         assert "level (local edit)" in workspace.run_weir("sync", check=False).stderr

@@ -25,6 +25,9 @@ void apply_agent_defaults(const AgentOverrides& overrides, const Config& user_co
   add_setting("index.sparse", options.has_sparse_index, true);
   add_setting("weir.keepBlobs", overrides.keeps_blobs, false);
   add_setting("weir.retryTimeout", overrides.retry_timeout, kRetryTimeout);
+  if (options.is_virtual) {
+    add_setting("weir.trackOpens", std::optional<bool>(), false);
+  }
 
   const bool has_sparse_index =
       options.has_sparse_index.value_or(user_config.get_bool("index.sparse").value_or(true));

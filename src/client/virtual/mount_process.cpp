@@ -116,8 +116,12 @@ class Mount {
     workspace_.open_mount_point();
     catch_repeated_stop_signals();
     const VirtualWorkspace location = workspace_.locate();
+    // Turning it off makes a cached open several times as fast. It is on outside build agents,
+    // since each Git command then reads /proc, and misses some writers (journal/cached-opens.md).
+    const bool tracks_opens = repository_.get_config().get_bool("weir.trackopens") != false;
     tree_file_system_.emplace(
-        files_, [this] { return workspace_.locate().work_tree; }, location.name);
+        files_, [this] { return workspace_.locate().work_tree; }, location.name,
+        tracks_opens ? OpenTracking::requests : OpenTracking::none);
     control_file_system_.mount(location.name);
     rescue_hidden_files();
     if (checkout.generation() > 0) {

@@ -6,6 +6,7 @@
 #include "client/virtual/fuse/fuse_support.h"
 #include "client/virtual/fuse/mappable_files.h"
 #include "client/virtual/fuse/move_guard.h"
+#include "client/virtual/fuse/process_mappings.h"
 #include "client/virtual/fuse/watcher_notifier.h"
 #include "client/virtual/state/layout.h"
 #include "platform/file_system.h"
@@ -14,6 +15,7 @@ namespace weir::client {
 
 struct TreeSessionState {
   FileTree& tree;
+  const OpenTracking open_tracking;
   const std::string git_directory_name;
   const std::string parent_link_name;
   MoveGuard move_guard;
@@ -213,13 +215,17 @@ void rename_node(fuse_req_t request, fuse_ino_t old_directory, const char* old_n
   });
 }
 
-// The kernel then opens every directory by itself.
+// The kernel then opens every directory, or every file, by itself.
 void decline_open(fuse_req_t request, fuse_ino_t /*id*/, fuse_file_info* /*file*/) {
   fuse_reply_err(request, ENOSYS);
 }
 
 // The handle is nonzero if it allows a writable shared mapping.
 void open_file(fuse_req_t request, fuse_ino_t id, fuse_file_info* file) {
+  if (get_state(request).open_tracking == OpenTracking::none) {
+    decline_open(request, id, file);
+    return;
+  }
   serve(request, [&](FileTree& /*tree*/) {
     MappableFiles& mappable_files = get_state(request).mappable_files;
     const bool is_mappable = (file->flags & O_ACCMODE) == O_RDWR;
@@ -359,14 +365,21 @@ constexpr fuse_lowlevel_ops kOperations = {
 }  // namespace
 
 TreeFileSystem::TreeFileSystem(FileTree& tree, const std::function<Path()>& locate,
-                               std::string_view source)
-    : state_(*new TreeSessionState{tree, std::string(source), get_parent_link_name(source),
-                                   MoveGuard(locate, source)}) {
+                               std::string_view source, OpenTracking open_tracking)
+    : state_(*new TreeSessionState{tree, open_tracking, std::string(source),
+                                   get_parent_link_name(source), MoveGuard(locate, source)}) {
   const Path mount_point = locate();
   FuseArguments arguments(source, kTreeFileSystemType, "default_permissions");
   session_ = fuse_session_new(arguments.get(), &kOperations, sizeof(kOperations), &state_);
   if (session_ == nullptr || fuse_session_mount(session_, mount_point.c_str()) != 0) {
     throw_mount_error(mount_point);
+  }
+  if (open_tracking == OpenTracking::none) {
+    const std::optional<LastingFileId> root = try_get_cached_file_id(mount_point);
+    if (!root) {
+      throw_system_error("read the device of", mount_point.string());
+    }
+    device_ = root->id.device;
   }
   tree.set_replacement_callback([session = session_](NodeId id) {
     fuse_lowlevel_notify_inval_inode(session, id, /*off=*/-1, 0);  // It takes no lock of a request.
@@ -398,11 +411,18 @@ void TreeFileSystem::invalidate_caches(const SwitchPlan& plan) const {
 }
 
 std::vector<NodeId> TreeFileSystem::list_mappable_files() const {
-  return state_.mappable_files.list_files();
+  return state_.open_tracking == OpenTracking::none
+             ? state_.tree.find_files(list_mapped_inodes(device_))
+             : state_.mappable_files.list_files();
 }
 
 // The kernel unmaps each page, writes it if it is dirty, and waits for the reply.
 void TreeFileSystem::revoke_mappings() const {
+  if (state_.open_tracking == OpenTracking::none) {
+    for (const NodeId id : list_mappable_files()) {
+      state_.mappable_files.add_handle(id);
+    }
+  }
   for (const NodeId id : state_.mappable_files.freeze_files()) {
     fuse_lowlevel_notify_inval_inode(session_, id, 0, 0);
   }

@@ -9,17 +9,24 @@ namespace weir::client {
 
 struct TreeSessionState;
 
+// How a mount finds the files that may have dirty pages (journal/cached-opens.md).
+enum class OpenTracking : uint8_t {
+  requests,  // It answers each open, and so knows every file that can be mapped for writing.
+  none,      // The kernel opens files by itself. list_mapped_inodes() finds the mappings.
+};
+
 // Shows a FileTree at a path, until it is unmounted or the process exits.
 //
 // The kernel caches names, attributes and content without a time limit. So a warm read needs no
-// request but the open, and a sync has to say what it changed.
+// request but at most the open, and a sync has to say what it changed.
 //
 // The process must never use its own mount: it could not be killed while waiting for itself.
 class TreeFileSystem {
  public:
   // `tree` must live until the process exits. `locate` returns the present path of the mount point,
   // and `source` is the name of the Git directory. Throws invalid_input if FUSE is unavailable.
-  TreeFileSystem(FileTree& tree, const std::function<Path()>& locate, std::string_view source);
+  TreeFileSystem(FileTree& tree, const std::function<Path()>& locate, std::string_view source,
+                 OpenTracking open_tracking);
 
   // The caller holds no lock that a request may wait for. Thread-safe.
   void invalidate_caches(const SwitchPlan& plan) const;
@@ -36,6 +43,7 @@ class TreeFileSystem {
  private:
   TreeSessionState& state_;  // The threads of libfuse use it until the process exits.
   fuse_session* session_ = nullptr;
+  uint64_t device_ = 0;
 };
 
 }  // namespace weir::client

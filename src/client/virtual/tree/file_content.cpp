@@ -68,6 +68,21 @@ bool FileTree::has_name(NodeId id, std::string_view name) {
   });
 }
 
+std::vector<NodeId> FileTree::find_files(const absl::flat_hash_set<uint64_t>& inode_numbers) {
+  if (inode_numbers.empty()) {
+    return {};
+  }
+  return nodes_.run_locked([&] {
+    std::vector<NodeId> ids;
+    for (const auto& [id, node] : nodes_.get_nodes()) {
+      if (S_ISREG(node->mode) && inode_numbers.contains(node->inode_number)) {
+        ids.push_back(id);
+      }
+    }
+    return ids;
+  });
+}
+
 std::string FileTree::read_link(NodeId id) {
   if (const std::optional<MountedBlob> blob = find_blob(id)) {
     if (blob->size >= PATH_MAX) {

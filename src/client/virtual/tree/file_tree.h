@@ -56,6 +56,8 @@ class FileTree {
     replacement_callback_ = std::move(callback);
   }
   bool has_name(NodeId id, std::string_view name);
+  // Returns the regular files that have one of `inode_numbers`.
+  std::vector<NodeId> find_files(const absl::flat_hash_set<uint64_t>& inode_numbers);
   struct statvfs get_space() const { return nodes_.get_files().get_space(); }
   struct stat change_status(NodeId id, const StatusChange& change);
 

@@ -94,6 +94,9 @@ class NodeTable {
   void sync_file_first(VirtualNode& node);
 
   const proto::CheckoutState& get_checkout() const { return checkout_; }
+  const absl::flat_hash_map<NodeId, std::unique_ptr<VirtualNode>>& get_nodes() const {
+    return nodes_;
+  }
   size_t get_node_count() const { return nodes_.size(); }
 
   // These are thread-safe.
