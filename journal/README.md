@@ -91,6 +91,9 @@ later one supersedes says so at its top.
 - [Crash safety of the client](client-crash-safety.md)
 - [Saves that race a checkout of real files](concurrent-saves.md)
 - [The sparse index as the default](sparse-index.md)
+- [A sparse index that an older Git cannot damage](safe-sparse-index.md)
+- [Editing without Git](editing-without-git.md)
+- [Cached opens in a mount](cached-opens.md)
 - [Submodules by general rules](submodules.md)
 
 ## Virtual workspaces

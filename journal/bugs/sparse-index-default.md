@@ -1,6 +1,6 @@
 # The sparse index that Weir turned on lost staged changes
 
-Known from the journal ([sparse-index.md](../sparse-index.md), whose choice this reverses).
+Known from the journal ([sparse-index.md](../sparse-index.md), whose choice this reverses). Superseded in part by [a default for Git 2.56 alone](../safe-sparse-index.md).
 
 ## How it showed
 With a profile and an entry of `git add -N`, `git mv` of Git 2.39 corrupted the index. `git status` failed when HEAD had a file where the index had a directory outside the profile.

@@ -115,7 +115,11 @@ WorkspaceStatus get_status(LocalRepository& repository, ObjectFetcher& fetcher,
   const auto index = EncodedIndex::read(repository.get_index_path(), repository.get_algorithm());
   status.changes = find_local_changes(repository, fetcher, index, FileCheck::by_stat);
   add_changed_submodules(repository, status.changes);
-  status.new_paths = changed_paths.get().untracked;
+  try {
+    status.new_paths = changed_paths.get().untracked;
+  } catch (const Error& error) {
+    fetcher.get_progress().warn(fmt::format("cannot list the new files: {}", error.what()));
+  }
 
   if (options.counts_objects) {
     status.totals = count_objects(repository, fetcher, options.asks_server);

@@ -5,6 +5,7 @@
 #include "client/commands/editing/revert.h"
 #include "client/commands/workspace_lock.h"
 #include "client/store/paths.h"
+#include "client/store/promisor_objects.h"
 #include "client/workspace/files/changed_paths.h"
 #include "client/workspace/history/unsubmitted_commits.h"
 #include "util/algorithm.h"
@@ -58,13 +59,13 @@ std::vector<std::string> select_changed_paths(LocalRepository& repository, Objec
   return paths;
 }
 
-// With the paths named, the push need not look at the user's other locks.
-void choose_released_locks(LocalRepository& repository, const std::vector<std::string>& paths,
+// With the paths named, the push need not look at the user's other locks. That is right only if
+// the new commit, which changes `paths`, is the only one to land.
+void choose_released_locks(const std::vector<std::string>& paths, bool is_only_commit,
                            SubmitOptions& options) {
   const auto has_line_feed = [](const std::string& path) { return path.find('\n') != path.npos; };
   if (!paths.empty() && paths.size() <= kMaxNamedUnlockCount &&
-      std::ranges::none_of(paths, has_line_feed) &&
-      list_unsubmitted_commits(repository).ids.size() == 1) {
+      std::ranges::none_of(paths, has_line_feed) && is_only_commit) {
     options.unlocked_paths = paths;
   }
   options.unlocks_edited_files = options.unlocked_paths.empty();
@@ -86,7 +87,9 @@ SubmittedChanges submit_changes(LocalRepository& repository, ObjectFetcher& fetc
   const Head head = repository.read_head();
   lock.reset();
   if (!submission.keeps_locks) {
-    choose_released_locks(repository, result.paths, options);
+    choose_released_locks(result.paths,
+                          PromisorObjects(repository.get_objects()).contains(*old_head.commit),
+                          options);
   }
   try {
     result.summary = land_commit(repository, fetcher, branch, *head.commit, options);

@@ -112,7 +112,8 @@ PreparedCheckout prepare_checkout(LocalRepository& repository, ObjectFetcher& fe
 void refuse_to_overwrite(std::string_view formatted_paths) {
   throw Error(ErrorCode::conflict,
               "nothing was changed, because this local work would be overwritten:{}\n"
-              "Commit, stash or remove it, then run the command again.",
+              "Commit, stash or remove it, or give it up with 'weir revert', which keeps a copy. "
+              "Then run the command again.",
               formatted_paths);
 }
 

@@ -1,0 +1,40 @@
+# Editing without Git
+
+## The problem
+
+An artist needed Git to commit, to catch up beside a commit, to give up an edit and to undo a submit. The guide had them type
+`git reset --soft "$(git merge-base HEAD '@{upstream}')"`. The aims were `weir edit` and `weir submit -m` in 0.3 s with 60,000 files, and no saved work lost at any kill point.
+
+## Decisions
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Does `edit` sync first? | It locks first. The server refuses the lock of an outdated file, and only then does it sync | Always syncing costs everybody's changes for each edit, and fails on an unrelated conflict |
+| Who makes the commit? | `git update-index` on a scratch index of only the named files, so filters and line endings stay Git's. Weir edits the real index and the trees, and `git commit-tree` supplies the identity | `git add` and `git commit` took 0.10 and 0.19 s with a sparse index and 4.4 s with a full one, and a killed Git leaves `index.lock`. `git commit` still runs if a commit hook exists. Its `--only` fails when a file has become a directory |
+| A refused submit | The commit is taken back | A commit with an oversized file or a bad name would be refused for ever, whatever the artist did to the file |
+| A sync beside commits | The server's tree replay, run locally, and then the ordinary checkout | `git rebase` writes files outside the crash-safe checkout, makes lockable files writable, and stops halfway on a conflict |
+| The copy of a revert | The file itself, renamed into `.git/weir/reverted` | Committing the edit and checking out the rewritten commit would reuse the checkout's recovery. But that copy is not byte-exact under a conversion, no editor can open it, and a kill leaves a commit of the discarded work that the next submit lands |
+| `undo` | A commit on the fetched tip, which no local ref names | A local commit would take the user's other commits along, and leave state behind after a refusal |
+
+## What a plain replay gets wrong
+
+- A killed submit, or one by stock Git, leaves the original of a landed commit. If someone has reverted it since, it replays cleanly and lands a second time under a new id.
+  So the sync asks the server for each commit's landing. That is why `--no-fetch` still refuses.
+- A commit that was pushed to another branch must not be rewritten. It is in no promisor pack until a fetch brings a descendant, so the remote-tracking refs are compared too.
+- After a force-push the removed commits look like the user's own. The old check covered only a rewind, and for a rewrite advised the merge that restores the removed file.
+
+## The checks before an unlock
+
+They ran a full status three times in each submit, listed all of the user's locks, and compared the trees of every commit since the oldest local branch.
+Now they examine only the locked paths, and `submit -m` names the paths to release, so the other locks are not read. The search for a squashed copy runs only for a file that the push would release,
+and `git rev-list` skips commits by their changed-path filters.
+
+## Submitted versions never left `.git`
+
+A submit moves no tracking ref, so the walk that marks pushed blobs stopped at the fetched commit. Finding the fetched tree that names a blob means walking history.
+But Git accepts an absent blob if any promisor tree names it, so an eviction writes one tree for that purpose, of the local blobs that the server's refs reach.
+A second cause was hidden behind the first: the reflog keeps the original of each replayed commit, and its blobs counted as local work.
+
+## Measurements
+
+MEASUREMENTS
