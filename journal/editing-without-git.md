@@ -34,6 +34,7 @@ and `git rev-list` skips commits by their changed-path filters.
 A submit moves no tracking ref, so the walk that marks pushed blobs stopped at the fetched commit. Finding the fetched tree that names a blob means walking history.
 But Git accepts an absent blob if any promisor tree names it, so an eviction writes one tree for that purpose, of the local blobs that the server's refs reach.
 A second cause was hidden behind the first: the reflog keeps the original of each replayed commit, and its blobs counted as local work.
+Ignoring the reflogs altogether was tried first. An existing test showed that it evicts the blobs of abandoned work that only a deletable branch shares, so only landed commits are exempt.
 
 ## Measurements
 

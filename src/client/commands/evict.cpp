@@ -17,6 +17,7 @@
 #include "client/location/borrowers.h"
 #include "client/promises/pins.h"
 #include "client/promises/published_blobs.h"
+#include "client/push/landed_commits.h"
 #include "client/store/object_copier.h"
 #include "client/store/pack_merge.h"
 #include "client/store/pack_users.h"
@@ -120,17 +121,10 @@ void add_blobs_of_commits(LocalRepository& repository, ObjectFetcher& fetcher,
   }
 }
 
-// The reflogs keep the original of each replayed submit, so they would keep every submitted
-// version. A blob that only they need still stays unless the server's refs reach it.
-std::vector<git::ObjectId> list_changed_blobs(LocalRepository& repository) {
-  return find_local_work(repository, {.includes_reflogs = false}).changed_blobs;
-}
-
 // Adds what only this repository or an expiring promise may hold when it is needed next.
 void add_blobs_of_local_work(LocalRepository& repository, ObjectFetcher& fetcher,
                              const LocalWork& work, IdSet& ids) {
-  const std::vector<git::ObjectId> changed_blobs = list_changed_blobs(repository);
-  ids.insert(changed_blobs.begin(), changed_blobs.end());
+  ids.insert(work.changed_blobs.begin(), work.changed_blobs.end());
   std::vector<git::ObjectId> bases = work.bases;
   std::ranges::copy(work.tag_bases, std::back_inserter(bases));
   std::ranges::copy(work.reflog_bases, std::back_inserter(bases));
@@ -322,7 +316,9 @@ class Eviction {
       return;
     }
     kept.clear();
-    add_blobs_of_local_work(repository_, fetcher_, find_local_work(repository_), kept);
+    work_options_.landed_commits = find_landed_commits(repository_, fetcher_);
+    add_blobs_of_local_work(repository_, fetcher_, find_local_work(repository_, work_options_),
+                            kept);
     add_blobs_of_commits(repository_, fetcher_, options_.kept_commits, kept);
     std::erase_if(candidates, [&](const git::ObjectId& id) { return kept.contains(id); });
     evicted_.insert(candidates.begin(), candidates.end());
@@ -369,7 +365,8 @@ class Eviction {
       needed = list_blobs_of_interrupted_checkouts(repository_);
     } else {
       needed = list_blobs_in_use(repository_, options_.includes_checked_out);
-      const std::vector<git::ObjectId> changed = list_changed_blobs(repository_);
+      const std::vector<git::ObjectId> changed =
+          find_local_work(repository_, work_options_).changed_blobs;
       needed.insert(changed.begin(), changed.end());
     }
     if (!evicted_trees_.empty()) {
@@ -443,6 +440,7 @@ class Eviction {
   const EvictOptions& options_;
   const ObjectStore& objects_ = repository_.get_objects();
   std::vector<OldPack> packs_;  // Each step drops those that stay.
+  LocalWorkOptions work_options_;
   IdSet evicted_;
   IdSet evicted_trees_;  // Part of `evicted_`.
   EvictResult result_;

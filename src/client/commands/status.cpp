@@ -110,8 +110,8 @@ WorkspaceStatus get_status(LocalRepository& repository, ObjectFetcher& fetcher,
       status.upstream = find_divergence(objects, {&*status.head.commit, 1}, {&*upstream, 1});
     }
   }
-  auto changed_paths = std::async(
-      std::launch::async, [&] { return list_changed_paths(repository.get_directory(), {""}); });
+  auto changed_paths =
+      std::async(std::launch::async, [&] { return list_changed_paths(repository, {""}); });
   const auto index = EncodedIndex::read(repository.get_index_path(), repository.get_algorithm());
   status.changes = find_local_changes(repository, fetcher, index, FileCheck::by_stat);
   add_changed_submodules(repository, status.changes);

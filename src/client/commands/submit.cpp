@@ -5,6 +5,7 @@
 #include "client/commands/open_working_tree.h"
 #include "client/commands/push.h"
 #include "client/commands/workspace_lock.h"
+#include "client/push/landed_commits.h"
 #include "client/push/landing_query.h"
 #include "client/store/git_command.h"
 #include "client/store/paths.h"
@@ -106,6 +107,7 @@ void move_workspace(LocalRepository& repository, ObjectFetcher& fetcher, const H
                               {})};
     if (summary.landed_id != summary.submitted_id) {
       write_orig_head(repository, summary.submitted_id);
+      record_landed_commits(repository, summary.submitted_id);
     }
     // A repeated submit finds HEAD at the result, and so would leave the submodules as they are.
     try {
@@ -136,8 +138,7 @@ std::vector<std::string> list_unsent_paths(LocalRepository& repository, ObjectFe
   const LockedPathSet held_paths = read_held_paths(repository.get_directory());
   if (!held_paths.empty()) {
     std::ranges::copy_if(
-        list_changed_paths(repository.get_directory(), {held_paths.begin(), held_paths.end()})
-            .untracked,
+        list_changed_paths(repository, {held_paths.begin(), held_paths.end()}).untracked,
         std::back_inserter(paths),
         [&](const std::string& path) { return held_paths.contains(path); });
   }

@@ -74,9 +74,8 @@ class LocalWorkFinder {
     for (const Path& git_directory : list_worktree_directories(repository_.get_directory())) {
       run_step([&] { read_worktree(git_directory); });
     }
-    if (!options_.includes_reflogs) {
-      logged_commits_.clear();
-    }
+    std::erase_if(logged_commits_,
+                  [&](const auto& id) { return options_.landed_commits.contains(id); });
     // A local commit that only a reflog names is as irreplaceable as any other.
     std::ranges::copy_if(logged_commits_, std::back_inserter(roots_),
                          [&](const auto& id) { return !promisor_objects_.contains(id); });

@@ -39,7 +39,8 @@ struct LocalWorkOptions {
   absl::flat_hash_set<git::ObjectId> unknown_commits;
   // If set, it gets the error of an unreadable index, ref or object, and the search continues.
   std::function<void(const Error&)> handle_error;
-  bool includes_reflogs = true;  // Those of the branches and HEADs. Stashes always count.
+  // Commits that do not count if only a reflog names them.
+  absl::flat_hash_set<git::ObjectId> landed_commits;
 };
 
 // It covers every worktree, and makes no request.

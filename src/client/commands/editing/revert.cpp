@@ -157,8 +157,7 @@ class Reverter {
     for (const auto& [path, version] : base_versions_) {
       check_outside_sparse_directories(index_, path);
     }
-    const StatusPaths changes =
-        list_changed_paths(repository_.get_directory(), selection_.list_roots());
+    const StatusPaths changes = list_changed_paths(repository_, selection_.list_roots());
     for (const auto* paths : {&changes.tracked, &changes.untracked}) {
       for (const std::string& path : *paths) {
         if (selection_.contains(path)) {

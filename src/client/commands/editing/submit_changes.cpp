@@ -40,8 +40,7 @@ std::vector<std::string> select_changed_paths(LocalRepository& repository, Objec
                                               const std::vector<std::string>& patterns) {
   const PathSelection selection(repository, fetcher,
                                 patterns.empty() ? std::vector<std::string>{""} : patterns);
-  auto [paths, untracked_paths] =
-      list_changed_paths(repository.get_directory(), selection.list_roots());
+  auto [paths, untracked_paths] = list_changed_paths(repository, selection.list_roots());
   std::ranges::move(untracked_paths, std::back_inserter(paths));
   std::erase_if(paths, [&](const std::string& path) { return !selection.contains(path); });
   sort_and_deduplicate(paths);

@@ -19,16 +19,17 @@ bool fits_command_line(const std::vector<std::string>& paths) {
 }
 
 // An untracked directory that is listed as one path ends with '/'.
-StatusPaths run_status(const GitDirectory& directory, const std::vector<std::string>& pathspecs,
+StatusPaths run_status(const LocalRepository& repository, const std::vector<std::string>& pathspecs,
                        bool lists_every_file) {
   GitCommand command{{"--literal-pathspecs", "status", "--porcelain", "-z", "--no-renames",
                       "--ignore-submodules=all", lists_every_file ? "-uall" : "-unormal", "--"}};
   std::ranges::copy(pathspecs, std::back_inserter(command.arguments));
-  // Only a scan of everything saves what it has learnt, which makes the next one faster.
-  if (!pathspecs.empty()) {
+  // Only a scan of everything saves what it has learnt, which makes the next one faster. That would
+  // run this hook, which may itself run `weir status`.
+  if (!pathspecs.empty() || repository.get_hooks().contains("post-index-change")) {
     command.added_environment = {"GIT_OPTIONAL_LOCKS=0"};
   }
-  const Bytes output = run_git(directory, command);
+  const Bytes output = run_git(repository.get_directory(), command);
   constexpr size_t kPathOffset = 3;  // After two status letters and a space.
   StatusPaths paths;
   for (const absl::string_view line : absl::StrSplit(output, '\0', absl::SkipEmpty())) {
@@ -43,19 +44,19 @@ bool is_directory_path(const std::string& path) {
 
 }  // namespace
 
-StatusPaths list_changed_paths(const GitDirectory& directory,
+StatusPaths list_changed_paths(const LocalRepository& repository,
                                const std::vector<std::string>& paths) {
   const bool is_whole_tree = std::ranges::count(paths, "") > 0 || !fits_command_line(paths);
   // Git's untracked cache serves only a status that lists a new directory as one path.
   StatusPaths changes =
-      run_status(directory, is_whole_tree ? std::vector<std::string>() : paths, !is_whole_tree);
+      run_status(repository, is_whole_tree ? std::vector<std::string>() : paths, !is_whole_tree);
   std::vector<std::string> directories;
   std::ranges::copy_if(changes.untracked, std::back_inserter(directories), is_directory_path);
   if (is_whole_tree && !directories.empty()) {
     if (!fits_command_line(directories)) {
       directories.clear();
     }
-    std::ranges::move(run_status(directory, directories, /*lists_every_file=*/true).untracked,
+    std::ranges::move(run_status(repository, directories, /*lists_every_file=*/true).untracked,
                       std::back_inserter(changes.untracked));
   }
   std::erase_if(changes.untracked, is_directory_path);

@@ -2,7 +2,7 @@
 
 #pragma once
 
-#include "client/store/git_directory.h"
+#include "client/store/local_repository.h"
 
 namespace weir::client {
 
@@ -14,7 +14,7 @@ struct StatusPaths {
 
 // Looks at and below the literal `paths`, where "" is the root. With few paths, its cost does not
 // follow the number of files. The result may have other paths too.
-StatusPaths list_changed_paths(const GitDirectory& directory,
+StatusPaths list_changed_paths(const LocalRepository& repository,
                                const std::vector<std::string>& paths);
 
 }  // namespace weir::client

@@ -44,7 +44,11 @@ void repair_lockable_modes(LocalRepository& repository) {
 void write_lockable_stamp(const GitDirectory& directory) {
   const Path path = get_stamp_path(directory);
   if (!try_touch_entry(path)) {
-    File::try_open(path, OpenMode::write_or_create);
+    try {
+      write_file(path, "");
+    } catch (const Error&) {
+      return;  // The next repair looks at every file.
+    }
   }
 }
 
