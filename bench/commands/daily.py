@@ -74,7 +74,8 @@ class Session:
         self.programs.run_weir(self.workspace, "submit")
 
     def measure_artist(self) -> None:
-        for case, paths in [("submit -m PATH", [EDITED_PATH]), ("submit -m", [])]:
+        paths_by_case: dict[str, list[str]] = {"submit -m PATH": [EDITED_PATH], "submit -m": []}
+        for case, paths in paths_by_case.items():
             self.measure("edit", "weir", "edit", EDITED_PATH)
             self.edit_file()
             self.measure("status", "weir", "status")
