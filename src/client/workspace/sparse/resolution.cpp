@@ -12,15 +12,9 @@ void fetch_selected_trees(LocalRepository& repository, ObjectFetcher& fetcher,
                           const CommitTree& target, const git::SparseProfile& cone) {
   if (!repository.has_all_trees()) {
     const std::optional<git::ObjectId> head = repository.read_head().commit;
-    // A request needs a directory, and any one brings the root and the trees directly below it.
-    const git::SparseProfile requested_cone =
-        cone.get_directories().empty()
-            ? git::SparseProfile::from_directories({std::string(kProfileDirectory)})
-            : cone;
     fetch_cone_trees(
         repository, fetcher, target,
-        uses_sparse_index(repository, /*is_state_written=*/true) ? requested_cone
-                                                                 : git::SparseProfile(),
+        uses_sparse_index(repository, /*is_state_written=*/true) ? cone : git::SparseProfile(),
         head ? std::optional(CommitTree{*head, read_commit_tree(repository, fetcher, *head)})
              : std::nullopt);
   }
