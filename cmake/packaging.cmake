@@ -19,6 +19,11 @@ install(TARGETS weir-server COMPONENT server)
 install(FILES packaging/man/weir-server.8 DESTINATION ${CMAKE_INSTALL_MANDIR}/man8 COMPONENT server)
 install(FILES packaging/systemd/weir-server.service DESTINATION lib/systemd/system COMPONENT server)
 install(DIRECTORY packaging/monitoring DESTINATION ${CMAKE_INSTALL_DATADIR}/weir COMPONENT server)
+# The licences of the libraries that the web interface embeds.
+foreach(library chart.js highlight.js marked)
+  install(FILES /usr/share/doc/libjs-${library}/copyright OPTIONAL RENAME copyright.${library}
+          DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/weir-server COMPONENT server)
+endforeach()
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "Weir maintainers")

@@ -128,8 +128,11 @@ def test_bad_queries_name_their_cause(project):
 @pytest.mark.parametrize("limit", [1, 1000])
 def test_search_finds_each_matching_file_once(project, limit):
     files = make_random_files(random.Random(limit)) | {"Art/A.B": "upper case"}
+    # These names exceed one block of the index, and those of each subdirectory do not.
+    files |= {f"wide/{index % 3}/{index:0200}": "" for index in range(400)}
+    files["wide/1/deep/a.b"] = "in a later block"
     project.origin.commit(files | {"a.b-module": make_submodule("1" * 40)})
-    for query in ("", "a.B", "a0/a", "art/", "absent"):
+    for query in ("b", "a.B", "a0/a", "art/", "039", "wide/1/9", "absent"):
         directory_part, _, name_part = query.lower().rpartition("/")
         expected = [
             path
@@ -139,6 +142,22 @@ def test_search_finds_each_matching_file_once(project, limit):
         ]
         items = read_all_pages(project, "files/main", limit, f"&query={query}")
         assert sorted(item["path"] for item in items) == sorted(expected)
+
+
+def test_search_of_exponentially_many_files_ends_its_page(project):
+    source = project.origin.source
+    project.origin.commit({f"{index:0200}": "" for index in range(100)})
+    tree = source.resolve_revision("HEAD^{tree}")
+    for _ in range(5):
+        entries = "".join(f"040000 tree {tree}\t{index}\n" for index in range(10))
+        tree = source.get_output("mktree", stdin=entries)
+    commit = source.get_output("commit-tree", "-m", "Repeat", tree)
+    source.run("push", "-q", project.cluster.get_url(project.name), f"{commit}:refs/heads/many")
+    cursors = [""]
+    for _ in range(2):
+        page = project.get(f"browse/v1/files/many?query=absent&cursor={cursors[-1]}").parse_json()
+        assert page["items"] == [] and page["next_cursor"] > cursors[-1]
+        cursors.append(page["next_cursor"])
 
 
 def test_pages_of_refs_profiles_and_locks_have_each_match_once(project):

@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import zipfile
 
 import pytest
 from selenium.webdriver.common.keys import Keys
@@ -73,6 +74,10 @@ def open_view(studio, browser, fragment, token=None):
     browser.wait_for_element(".account")
 
 
+def list_names(directory):
+    return sorted(path.name for path in directory.iterdir())
+
+
 def call_node(studio, method, path, headers, body=None):
     node = studio.cluster.edges[0]
     return node.send_request(
@@ -86,7 +91,7 @@ def call_lfs(studio, method, token, body=None):
     return call_node(studio, method, "/game.git/info/lfs/locks", headers, content).parse_json()
 
 
-def test_code_flow_returns_to_the_view_and_sign_out_revokes_the_token(studio, browser):
+def test_code_flow_returns_to_the_view_and_renews_until_the_sign_out(studio, browser):
     claims = {"email": "eve@example.com", "groups": ["art"]}
     studio.provider.run_action("set_account", subject="eve", claims=claims)
     url = f"{studio.page_url}#/game/tree/main/src"
@@ -99,7 +104,15 @@ def test_code_flow_returns_to_the_view_and_sign_out_revokes_the_token(studio, br
     assert browser.driver.current_url == url
     assert "weir" not in browser.driver.execute_script("return document.cookie")
 
+    old_token = browser.driver.get_cookie("__Host-weir-token")["value"]
+    studio.run_admin("token", "revoke", old_token)
+    edge = studio.cluster.edges[0]
+    wait_until(lambda: studio.get_status(edge, old_token) == 401, "the old token is revoked")
+    browser.open_url(url)
+    browser.wait_for_texts("main .row .grow", ["main.cpp"])
     token = browser.driver.get_cookie("__Host-weir-token")["value"]
+    assert token != old_token
+
     browser.click_element(".account summary", "eve@example.com")
     browser.click_element("button", "Sign out")
     browser.wait_for_element("h1", "Sign in to Weir")
@@ -157,6 +170,7 @@ def test_keyboard_reaches_a_file_of_another_branch(studio, browser):
     browser.press_keys("t")
     browser.wait_for_element("input[aria-label='File name']:focus")
     browser.press_keys("ART/.psd")
+    browser.wait_until_true("return location.hash.endsWith('?q=ART%2F.psd')")
     browser.wait_for_texts("main .row .grow", ["art/hero.psd", "art/tree.psd"])
     browser.press_keys(Keys.DOWN, "j", Keys.ENTER)
     browser.wait_for_element("h2", "This file is binary")
@@ -182,6 +196,34 @@ def test_files_have_lines_highlighting_pictures_pages_and_a_clone_command(studio
     browser.driver.find_element("tag name", "select").send_keys("code")
     command = f"weir clone {studio.page_url}game.git --profile code"
     browser.wait_for_texts(".command code", [command])
+
+
+def test_downloads_are_authorised_by_the_cookie(studio, browser, tmp_path):
+    behavior = {"behavior": "allow", "downloadPath": str(tmp_path)}
+    browser.driver.execute_cdp_cmd("Browser.setDownloadBehavior", behavior)
+    open_view(studio, browser, "game/tree/release%2F1.0/art/hero.psd")
+    browser.click_element("a", "Download")
+    wait_until(lambda: list_names(tmp_path) == ["hero.psd"], "the file is complete")
+    assert (tmp_path / "hero.psd").read_text() == "\0first"
+
+    browser.open_url(f"{studio.page_url}#/game/tree/main/src")
+    browser.click_element(".clone summary")
+    browser.click_element("a", "zip")
+    wait_until(lambda: list_names(tmp_path)[0].endswith(".zip"), "the archive is complete")
+    with zipfile.ZipFile(tmp_path / list_names(tmp_path)[0]) as archive:
+        assert archive.read("src/main.cpp").decode() == SOURCE.format(2)
+
+
+def test_view_loads_again_after_a_network_failure(studio, browser):
+    open_view(studio, browser, "game/locks")
+    browser.driver.set_network_conditions(offline=True, latency=0, throughput=-1)
+    try:
+        browser.click_element(".tabs a", "Commits")
+        browser.wait_for_element("[role=alert]", "No connection")
+    finally:
+        browser.driver.delete_network_conditions()
+    browser.click_element("button", "Try again")
+    browser.wait_for_element(".summary", "Start")
 
 
 def test_commit_shows_text_and_pictures_side_by_side_in_pages(studio, browser):
@@ -230,7 +272,10 @@ def test_owner_releases_a_lock_and_only_a_maintainer_breaks_one(studio, browser)
     open_view(studio, browser, "game/locks")
     browser.wait_for_texts(".lock a", ["art/hero.psd", "art/tree.psd"])
     assert browser.list_texts(".lock button") == ["Release"]
-    browser.click_element("a", "Mine")
+    browser.click_element(".lock a", "tree.psd")
+    browser.wait_for_element(".badge", "Locked by bob")
+    browser.click_element(".tabs a", "Locks")
+    browser.click_element(".segments a", "Mine")
     browser.wait_for_texts(".lock a", ["art/hero.psd"])
     browser.click_element(".lock button")
     browser.click_element("dialog button", "Release the lock")

@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import Any, Iterator
 
 from selenium import webdriver
+from selenium.common.exceptions import WebDriverException
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.action_chains import ActionChains
 
@@ -40,12 +41,14 @@ class Browser:
         return self.driver.execute_script(script, selector, text)
 
     def wait_until_true(self, script: str, *arguments: Any) -> None:
+        def is_true() -> bool:
+            # A redirect destroys the context of a script that is running.
+            with contextlib.suppress(WebDriverException):
+                return bool(self.driver.execute_script(script, *arguments))
+            return False
+
         try:
-            wait_until(
-                lambda: self.driver.execute_script(script, *arguments),
-                f"{script} holds for {arguments}",
-                TIMEOUT_SECONDS,
-            )
+            wait_until(is_true, f"{script} holds for {arguments}", TIMEOUT_SECONDS)
         except TimeoutError as error:
             page_text = self.driver.execute_script("return document.body.innerText")
             raise AssertionError(f"{self.driver.current_url} shows:\n{page_text}") from error

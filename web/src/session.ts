@@ -16,6 +16,11 @@ interface PendingSignIn {
 }
 
 const PENDING_KEY = "weir.pending-sign-in";
+// Set while the cookie is from the provider.
+const RENEWABLE_KEY = "weir.is-renewable";
+const MIN_SESSION_MS = 60_000;
+
+let completionTime: number | null = null;
 
 function getRedirectUri(): string {
   return location.origin + location.pathname;
@@ -89,6 +94,16 @@ export async function finishCodeFlow(): Promise<void> {
     redirect_uri: getRedirectUri(),
   });
   await startSession(token);
+  localStorage.setItem(RENEWABLE_KEY, "true");
+  completionTime = Date.now();
+}
+
+// Whether an ended session may restart the code flow by itself. It is true once for each completed
+// flow, and not just after it, so no failure can cause a redirect loop.
+export function takeRenewal(): boolean {
+  const isRenewable = localStorage.getItem(RENEWABLE_KEY) !== null;
+  localStorage.removeItem(RENEWABLE_KEY);
+  return isRenewable && (completionTime === null || Date.now() - completionTime > MIN_SESSION_MS);
 }
 
 export async function startSession(token: string): Promise<void> {
@@ -97,6 +112,7 @@ export async function startSession(token: string): Promise<void> {
   }
   const headers = { Authorization: `Bearer ${token}` };
   await sendRequest("auth/v1/session", { method: "POST", headers });
+  localStorage.removeItem(RENEWABLE_KEY);
 }
 
 export async function endSession(): Promise<void> {
@@ -104,4 +120,5 @@ export async function endSession(): Promise<void> {
   // even if the cluster cannot revoke its token now.
   await sendRequest("auth/v1/token", { method: "DELETE" }).catch(() => undefined);
   await sendRequest("auth/v1/session", { method: "DELETE" });
+  localStorage.removeItem(RENEWABLE_KEY);
 }

@@ -5,8 +5,8 @@
 
 namespace weir::server {
 
-// Finds files by name. It caches the names of each directory under its tree's id, so a search of a
-// new commit reads only the trees that have changed (journal/web-interface.md). Thread-safe.
+// Finds files by name. It caches the names of each subtree under its id, so a search of a new
+// commit reads only the subtrees that have changed (journal/web-interface.md). Thread-safe.
 class FileNameIndex {
  public:
   // The files whose names contain the part of `query` after its last slash, in the directories
@@ -18,16 +18,26 @@ class FileNameIndex {
  private:
   static constexpr uint64_t kCacheBytes = 256 * kMebibyte;
 
-  struct DirectoryNames {
-    Bytes folded_file_names;                                            // Each ends in a NUL.
-    std::vector<std::pair<std::string, git::ObjectId>> subdirectories;  // Each name ends in '/'.
+  struct NamedTree {
+    std::string path;  // Relative to the block's root. It ends in '/', unless it is empty.
+    git::ObjectId id;
+    size_t names_end = 0;  // The offset in `folded_file_names` after its own files.
   };
+
+  // The file names of a whole small subtree, or only of the root of a large one.
+  struct NameBlock {
+    void append_block(std::string_view path, const NameBlock& block);
+
+    Bytes folded_file_names;                // Each ends in a NUL.
+    std::vector<NamedTree> directories;     // Those with these names, in the order of a search.
+    std::vector<NamedTree> other_subtrees;  // They have blocks of their own.
+    uint64_t size_bytes = 0;
+  };
+
+  class BlockLoader;
   class Search;
 
-  std::shared_ptr<const DirectoryNames> load_names(const git::ObjectSource& objects,
-                                                   const git::ObjectId& tree);
-
-  LruCache<git::ObjectId, DirectoryNames> cache_{kCacheBytes};
+  LruCache<git::ObjectId, NameBlock> cache_{kCacheBytes};
 };
 
 }  // namespace weir::server

@@ -18,6 +18,7 @@
 #include "server/auth/sign_in/signed_token.h"
 #include "server/bundles/piece_key.h"
 #include "server/diff/slice_key.h"
+#include "server/http/browser_session.h"
 #include "server/http/credentials.h"
 #include "server/native/history_plan.h"
 #include "server/node/config.h"
@@ -80,6 +81,7 @@ void run_http_connection(ByteView input) {
   client.write(input);
   ::shutdown(client.get_descriptor(), SHUT_WR);
   const auto run_handler = [](const net::Handler&, net::Request& request, net::Response& response) {
+    apply_browser_policy(request, response);
     parse_credentials(request.headers);
     response.send(net::kTextContentType, std::to_string(request.read_body(kMebibyte).size()));
   };
@@ -162,6 +164,7 @@ std::vector<FuzzTarget> list_server_targets() {
       {"http-connection",
        run_http_connection,
        {"POST /a.git/b?c=d%20e HTTP/1.1\r\nAuthorization: Basic YTpi\r\nExpect: 100-continue\r\n"
+        "Sec-Fetch-Site: same-origin\r\nCookie: a=b; __Host-weir-token=c\r\n"
         "Transfer-Encoding: chunked\r\n\r\n2\r\nab\r\n0\r\n\r\n"
         "PUT / HTTP/1.0\r\nContent-Encoding: gzip\r\nContent-Length: 20\r\n\r\n"
         "\x1f\x8b\x08\0\0\0\0\0\0\x03\x03\0\0\0\0\0\0\0\0\0"s}},

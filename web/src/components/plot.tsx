@@ -83,13 +83,15 @@ export class Plot {
           },
           y: {
             min: 0,
-            suggestedMax: 1,
+            // Powers of two are round numbers of bytes too.
+            afterDataLimits: (axis) => {
+              axis.max = 2 ** Math.ceil(Math.log2(Math.max(axis.max, 2)));
+            },
             grid: { color: () => resolveColor("--border"), drawBorder: false },
             ticks: {
               color,
               callback: (y) => formatValue(Number(y)),
-              maxTicksLimit: 4,
-              precision: 0,
+              count: 3,
             },
           },
         },

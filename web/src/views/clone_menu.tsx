@@ -13,7 +13,7 @@ export function getCloneUrl(context: ViewContext): string {
 export function Command({ text }: { text: string }) {
   return (
     <div class="command">
-      <code>{text}</code>
+      <code>{text.split(" ").map((word, index) => [index > 0 && " ", <span>{word}</span>])}</code>
       <CopyButton label="Copy the command" getText={() => text} />
     </div>
   );

@@ -153,7 +153,9 @@ function renderStatus(status: ClusterStatus): Child {
         </span>,
       ],
       ["Name", "Role", "State", "Version", "Lag in entries", "Missing", "Disk"],
-      status.nodes.map(listNodeCells),
+      [...status.nodes]
+        .sort((left, right) => right.role.localeCompare(left.role))
+        .map(listNodeCells),
     ),
     <div class="columns">
       {renderTable(

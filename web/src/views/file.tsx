@@ -1,4 +1,4 @@
-import { type Entry, makeRawUrl } from "../api";
+import { type Entry, fetchJson, makeRawUrl, makeRepositoryUrl } from "../api";
 import {
   Picture,
   fetchFileText,
@@ -12,6 +12,24 @@ import { Notice } from "../components/states";
 import { type Child, createElement } from "../dom";
 import { formatBytes, formatCount, getFileName } from "../format";
 import type { ViewContext } from "../view_context";
+
+interface LfsLockList {
+  locks: { owner: { name: string } }[];
+}
+
+// It stays hidden unless the file is locked on the context's branch.
+function LockBadge({ context }: { context: ViewContext }) {
+  const { repository, revision, route, signal } = context;
+  const badge = <span class="badge modified" hidden />;
+  const query = { path: route.path, refspec: `refs/heads/${revision}` };
+  const url = makeRepositoryUrl(repository.name, "info/lfs/locks", query);
+  const showOwner = ({ locks }: LfsLockList) => {
+    badge.textContent = `Locked by ${locks[0]?.owner.name}`;
+    badge.hidden = locks.length === 0;
+  };
+  fetchJson<LfsLockList>(url, { signal }).then(showOwner, () => undefined);
+  return badge;
+}
 
 // The frame of a file's content, with `tabs` for its other forms.
 export function FileCard(props: {
@@ -30,6 +48,7 @@ export function FileCard(props: {
           {props.tabs}
         </nav>
         <span class="grow muted">{props.facts.join(" · ")}</span>
+        <LockBadge context={props.context} />
         <a class="button" href={url}>
           Raw
         </a>

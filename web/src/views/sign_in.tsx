@@ -1,6 +1,6 @@
-import { describeError } from "../components/states";
+import { LoadingNotice, describeError } from "../components/states";
 import { Fragment, createElement } from "../dom";
-import { fetchProvider, startCodeFlow, startSession } from "../session";
+import { fetchProvider, startCodeFlow, startSession, takeRenewal } from "../session";
 
 // `failure` is the error of the last attempt, if there was one.
 export async function renderSignIn(failure: unknown, handleSuccess: () => void) {
@@ -11,6 +11,14 @@ export async function renderSignIn(failure: unknown, handleSuccess: () => void) 
   showError(failure);
   // A token must still work while the provider's settings cannot be read.
   const provider = await fetchProvider().catch(showError);
+  if (provider && takeRenewal()) {
+    try {
+      await startCodeFlow(provider);
+      return <LoadingNotice />;
+    } catch (error) {
+      showError(error);
+    }
+  }
   const input = (
     <input id="token" type="password" placeholder="weir1_…" autocomplete="off" required />
   ) as HTMLInputElement;
