@@ -154,6 +154,7 @@ later one supersedes says so at its top.
 - [Where WEIR_TOKEN goes](token-scope.md)
 - [Single sign-on](sign-in.md)
 - [Files, archives and listings over HTTP](downloads.md)
+- [The web interface](web-interface.md)
 
 ## Testing
 

@@ -82,8 +82,7 @@ have the issuer's origin. What remains is the phishing that every device flow ha
 
 ## The browser
 
-The exchange takes an ID token however it was obtained. A page can run the code flow with PKCE as the same public client, with the node's URL as a redirect address, and post the result to `/auth/v1/exchange`. What it
-needs beyond today's routes is a cookie, and a refusal without `WWW-Authenticate: Basic`, which makes a browser prompt.
+The page runs the code flow as the same public client: see [web-interface.md](web-interface.md#the-session).
 
 ## Not done
 

@@ -503,6 +503,7 @@ def test_stalled_sign_ins_are_bounded_evicted_and_delay_no_push(start_cluster, g
             stalled_connections.append(tls)
         excess_count = connection_count - max_request_count
         wait_until(lambda: count_refusals() >= excess_count, "the excess is refused or evicted")
+        assert secure.get_status(node, None, path="/") == 200
         wait_until(lambda: get_status() == 400, "a sign-in is admitted")
         wait_until(lambda: count_refusals() > excess_count, "it has evicted a stalled one")
         source = git.init(tmp_path / "source")

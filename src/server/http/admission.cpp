@@ -25,7 +25,9 @@ constexpr uint64_t kMaxStreamedBodyBytes = 4 * kMebibyte;
 constexpr uint64_t kReservationStepBytes = kMebibyte;
 // A bulk response holds its largest entry, a window of reencoded entries and a send buffer.
 constexpr uint64_t kMemoryPerBulkResponse = 16 * kMebibyte;
-// Sign-ins need no token, so anybody could otherwise take the threads and the memory of pushes.
+// Sign-ins and the files of the web interface need no token, so anybody could otherwise take the
+// threads and the memory of pushes. Each kind has this limit, since a stalled download is not
+// evicted.
 constexpr size_t kMaxAnonymousRequestCount = 512;
 constexpr size_t kMinBrowseRunningCount = 8;
 constexpr size_t kDefaultSmallSlotCount = 1024;
@@ -123,16 +125,24 @@ AdmissionController::RequestScope::RequestScope(AdmissionController& admission,
   {
     const std::scoped_lock lock(admission.mutex_);
     size_t& request_count = admission.request_count_by_identity_[request.identity];
-    if (request.identity.empty() && request_count >= kMaxAnonymousRequestCount &&
-        !evict_stalled_upload(admission.anonymous_requesters_, nullptr)) {
-      throw Error(ErrorCode::overloaded, "{} sign-ins are in progress on this node", request_count);
+    const bool is_sign_in = request.identity.empty() && request.path.starts_with("/auth/");
+    std::list<const Requester*>& sign_ins = admission.sign_in_requesters_;
+    if (is_sign_in && sign_ins.size() >= kMaxAnonymousRequestCount &&
+        !evict_stalled_upload(sign_ins, nullptr)) {
+      throw Error(ErrorCode::overloaded, "{} sign-ins are in progress on this node",
+                  sign_ins.size());
+    }
+    if (request.identity.empty() && !is_sign_in &&
+        request_count >= sign_ins.size() + kMaxAnonymousRequestCount) {
+      throw Error(ErrorCode::overloaded, "this node is sending {} files of its web interface",
+                  kMaxAnonymousRequestCount);
     }
     if (request_count >= get_identity_share(admission.max_request_count_)) {
       throw Error(ErrorCode::overloaded, "identity {} has {} requests in progress on this node",
                   quote_text(request.identity), request_count);
     }
-    if (request.identity.empty()) {
-      admission.anonymous_requesters_.push_back(&requester_);
+    if (is_sign_in) {
+      sign_ins.push_back(&requester_);
     }
     ++request_count;
   }
@@ -145,7 +155,7 @@ AdmissionController::RequestScope::~RequestScope() {
   requester_.body->on_read = nullptr;
   const std::scoped_lock lock(admission_.mutex_);
   if (requester_.identity.empty()) {
-    admission_.anonymous_requesters_.remove(&requester_);
+    admission_.sign_in_requesters_.remove(&requester_);
   }
   if (--admission_.request_count_by_identity_[requester_.identity] == 0) {
     admission_.request_count_by_identity_.erase(requester_.identity);

@@ -159,7 +159,7 @@ class AdmissionController {
   TransferWindow window_;  // Used by `maintenance_task_` only.
   std::mutex mutex_;       // Guards the two fields below.
   absl::flat_hash_map<std::string, size_t> request_count_by_identity_;
-  std::list<const Requester*> anonymous_requesters_;
+  std::list<const Requester*> sign_in_requesters_;
   std::optional<PeriodicTask> budget_task_;  // A container's limit can change while it runs.
   std::optional<PeriodicTask> maintenance_task_;
 };
