@@ -158,6 +158,18 @@ def test_follower_holds_a_watch_and_needs_no_command_to_see_a_push(git, start_cl
     )
 
 
+def test_shallow_workspace_does_not_follow_a_branch_that_is_merged(origin):
+    origin.commit({"art/file": "old"})
+    push_topic(origin, make_files("src", 1), "topic/old")
+    merge_topic(origin, "topic/old")
+    workspace = clone_follower(origin, "--agent")
+    wait_until_followed(workspace)
+    assert get_following(workspace)["stored_bytes"] == 0
+    push_topic(origin, make_files("src", 2))
+    wait_until_followed(workspace)
+    assert get_following(workspace)["stored_bytes"] > 200 * FILE_BYTES
+
+
 def test_mount_reads_followed_content_without_the_cluster(git, start_cluster, tmp_path):
     cluster = start_cluster()
     origin = Origin(git, tmp_path, cluster.get_url(cluster.create_repository()))

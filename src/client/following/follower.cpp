@@ -13,6 +13,7 @@
 #include "client/following/history_cache.h"
 #include "client/following/piece_cache.h"
 #include "client/host_store/eviction.h"
+#include "client/store/shallow_file.h"
 #include "client/store/staged_file.h"
 #include "client/workspace/history/tracking.h"
 #include "client/workspace/sparse/profiles.h"
@@ -146,10 +147,18 @@ class FollowRound final : private git::ObjectSource {
   // Leaves the refs that HEAD does not reach, those that the workspace lacks first.
   void select_active_refs(std::vector<wire::Ref>& refs) {
     const ObjectStore& objects = repository_.get_objects();
+    const auto is_stored_ancestor = [&](const git::ObjectId& id) {
+      return head_ && objects.contains(id) && objects.find_type(id) == git::ObjectType::commit &&
+             git::is_ancestor(objects, id, *head_);
+    };
+    std::vector<git::ObjectId> boundary = read_shallow_boundary(repository_.get_directory());
+    std::erase_if(boundary, std::not_fn(is_stored_ancestor));
+    MergedTips& merged_tips = follower_.merged_tips_;
+    merged_tips.start_round(boundary);
     std::erase_if(refs, [&](const wire::Ref& ref) {
-      const bool is_reached = head_ && objects.contains(ref.id) &&
-                              objects.find_type(ref.id) == git::ObjectType::commit &&
-                              git::is_ancestor(objects, ref.id, *head_);
+      const bool is_reached =
+          is_stored_ancestor(ref.id) ||
+          merged_tips.is_merged(follower_.context_.remote, ref.id, kMaxActiveRefCount);
       if (is_reached) {
         state_.add_complete_tips(Bytes(ref.id.get_bytes()));
       }

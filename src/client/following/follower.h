@@ -4,6 +4,7 @@
 
 #include "client/following/follow_schedule.h"
 #include "client/following/followed_refs.h"
+#include "client/following/merged_tips.h"
 #include "client/following/ref_change_monitor.h"
 #include "client/sources/fetch_context.h"
 #include "client/store/local_repository.h"
@@ -52,6 +53,7 @@ class Follower {
   FollowedRefLister lister_;
   std::vector<wire::Ref> listed_refs_;
   Deadline next_listing_time_;
+  MergedTips merged_tips_;
   std::mutex schedule_mutex_;
   FollowSchedule schedule_;
   std::map<std::string, Suspension> suspensions_;       // By the ref's name.

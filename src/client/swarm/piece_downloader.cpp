@@ -23,7 +23,7 @@ PieceDownloader::PieceDownloader(Bytes store_name, StoreDirectory& pieces,
       traffic_(traffic),
       http_({.tls = identity, .max_idle_connection_count = kMaxIdleConnectionCount}),
       heartbeat_task_("piece heartbeat", PieceLocks::kHeartbeatInterval,
-                      [this](const std::stop_token& /*token*/) { record_heartbeat(); }) {}
+                      std::bind_front(&PieceDownloader::record_heartbeat, this)) {}
 
 PieceDownloader::~PieceDownloader() {
   stop_source_.request_stop();
@@ -59,6 +59,7 @@ void PieceDownloader::add_jobs(std::span<const PieceJobPointer> jobs) {
     job->number = scheduler_.add_piece(options, Clock::now());
     jobs_.emplace(job->number, job);
   }
+  job_added_.notify_one();
   start_requests();
 }
 
@@ -123,11 +124,12 @@ void PieceDownloader::finish_job(PieceJob& job) {
   job_finished_.notify_all();
 }
 
-void PieceDownloader::record_heartbeat() const {
-  if (const std::scoped_lock lock(mutex_); jobs_.empty()) {
-    return;
+void PieceDownloader::record_heartbeat(const std::stop_token& stop_token) {
+  std::unique_lock lock(mutex_);
+  if (job_added_.wait(lock, stop_token, [&] { return !jobs_.empty(); })) {
+    lock.unlock();
+    PieceLocks::record_heartbeat(pieces_.get_path(""));
   }
-  PieceLocks::record_heartbeat(pieces_.get_path(""));
 }
 
 void PieceDownloader::run_worker() {

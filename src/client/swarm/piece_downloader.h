@@ -86,7 +86,8 @@ class PieceDownloader {
   void start_requests();
   void finish_job(PieceJob& job);
 
-  void record_heartbeat() const;
+  // Waits until there is a job.
+  void record_heartbeat(const std::stop_token& stop_token);
   void run_worker();
   void download_from_node(PieceJob& job);
   // Returns false if the host has failed.
@@ -103,6 +104,7 @@ class PieceDownloader {
   std::stop_source stop_source_;
 
   mutable std::mutex mutex_;
+  std::condition_variable_any job_added_;
   std::condition_variable_any task_added_;
   std::condition_variable_any job_finished_;
   PieceScheduler scheduler_;
