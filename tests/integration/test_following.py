@@ -124,6 +124,22 @@ def test_agent_takes_a_merge_from_followed_pieces(origin, host_store):
     assert not list(host_store.glob("*/followed-1/*/pieces/*"))
 
 
+def test_agent_does_not_follow_a_branch_again_as_its_merge(origin):
+    workspace = clone_follower(origin, "--agent", patterns=["topic/*", "HEAD"])
+    push_topic(origin, make_files("src", 1))
+    origin.commit({"src/0/new": "trunk"})
+    wait_until_followed(workspace)
+    old_bytes = get_following(workspace)["received_bytes"]
+    merge = merge_topic(origin)
+    origin.push(":topic/a")
+    wait_until_followed(workspace)
+    assert get_following(workspace)["received_bytes"] - old_bytes < 10 * FILE_BYTES
+
+    assert sync(workspace, merge)["received_bytes"] < MAX_MERGE_BYTES
+
+    origin.check_workspace(workspace, "main")
+
+
 @pytest.mark.parametrize("damage", ["flip", "truncate", "remove", "edit"])
 def test_agent_replaces_unusable_followed_pieces(origin, host_store, damage):
     workspace = clone_follower(origin, "--agent")

@@ -231,8 +231,6 @@ class FollowRound final : private git::ObjectSource {
     if (request.blobs.empty()) {
       return;
     }
-    request.base_commit = request.checkout->base_tree ? head_ : std::nullopt;
-    request.target_commit = ref.id;
     std::vector<RequestedBlob> large_blobs;
     run_transfer([&] {
       large_blobs = pieces_.fetch_pieces(follower_.context_, ref.name, request, throttle_);
@@ -262,8 +260,12 @@ class FollowRound final : private git::ObjectSource {
     if (objects.find_type(tip) != git::ObjectType::commit) {
       return {};
     }
-    return plan_followed_blobs(objects, base_cone, find_commit_tree(base), resolve_cone(tip),
-                               git::peel_to_tree(objects, tip));
+    BlobRequest request = plan_followed_blobs(objects, base_cone, find_commit_tree(base),
+                                              resolve_cone(tip), git::peel_to_tree(objects, tip));
+    // With the commits, followers at different bases get the same bundles.
+    request.base_commit = request.checkout->base_tree ? base : std::nullopt;
+    request.target_commit = tip;
+    return request;
   }
 
   Follower& follower_;

@@ -17,6 +17,8 @@ namespace {
 // Shared bundles also hold intermediate versions. Past this many for each blob that is needed, a
 // node plans a bundle for this follower alone.
 constexpr uint64_t kMaxExcessFactor = 3;
+// A sync gets this share of a merge by id, which costs less than following the branch twice.
+constexpr size_t kMaxMissingShareDivisor = 32;
 
 // Returns nullopt for a local commit, and from a node without bundles.
 std::optional<wire::BundlePlan> request_plan(Remote& remote, const BlobRequest& request) {
@@ -49,6 +51,9 @@ std::vector<RequestedBlob> PieceCache::fetch_pieces(FetchContext& context,
                                                     std::string_view ref_name,
                                                     const BlobRequest& request,
                                                     FollowThrottle& throttle) {
+  if (is_mostly_followed(ref_name, request)) {
+    return {};
+  }
   std::optional<wire::BundlePlan> plan = request_plan(context.remote, request);
   if (!plan) {
     throw Error(ErrorCode::not_found, "the cluster has no bundles from HEAD to this ref");
@@ -123,6 +128,29 @@ void PieceCache::remove_unused_pieces(std::span<const wire::Ref> refs,
       try_remove_file(path);
     }
   }
+}
+
+bool PieceCache::is_mostly_followed(std::string_view ref_name, const BlobRequest& request) const {
+  const git::ObjectId base_tree = request.checkout->base_tree.value_or(git::ObjectId());
+  absl::flat_hash_set<uint64_t> missing_hashes;
+  for (const RequestedBlob& blob : request.blobs) {
+    missing_hashes.insert(compute_checksum(blob.id.get_bytes()));
+  }
+  const size_t needed_count = missing_hashes.size();
+  size_t other_ref_count = 0;
+  const auto is_present = [&](const std::string& name) { return exists(directory_ / name); };
+  for (const auto& [path, list] : read_piece_lists(directory_)) {
+    if (list.base_tree() == base_tree.get_bytes() &&
+        std::ranges::all_of(list.piece_names(), is_present)) {
+      const size_t old_count = missing_hashes.size();
+      for (const uint64_t hash : list.blob_hashes()) {
+        missing_hashes.erase(hash);
+      }
+      other_ref_count += path == get_list_path(ref_name) ? 0 : old_count - missing_hashes.size();
+    }
+  }
+  return 2 * other_ref_count > needed_count &&
+         kMaxMissingShareDivisor * missing_hashes.size() < needed_count;
 }
 
 Path PieceCache::get_list_path(std::string_view ref_name) const {

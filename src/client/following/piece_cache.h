@@ -21,6 +21,8 @@ class PieceCache {
                             int64_t min_unix_time) const;
 
  private:
+  // Whether the lists of other refs have the bulk of `request`, as a merged branch's list does.
+  bool is_mostly_followed(std::string_view ref_name, const BlobRequest& request) const;
   Path get_list_path(std::string_view ref_name) const;
 
   const Path directory_;
