@@ -57,6 +57,7 @@ later one supersedes says so at its top.
 - [Edges cache ranges of segments, and fill from each other](edge-cache.md)
 - [Slices move from busy nodes to idle ones](load-balance.md)
 - [Hosts serve each other](swarm.md)
+- [One request for each source, and a simulation of 10,000 hosts](piece-scheduler.md)
 - [Sites: one declaration in place of a setting on every host](sites.md)
 - [Who gives way under overload](overload.md)
 - [Small reads beside bulk transfers](small-reads.md)

@@ -67,7 +67,7 @@ The aims were 1.2, 0.6, four connections, 0.2 s for a ref read and 1 s for a pus
 | Suspended | 0.34, beside other load | 90 | 626 |
 | The notifier also skips its pass while nothing changes | 0.28 | 87 | 225 |
 
-The machine allows a node 9,000 connections. Above 7,875 it closes those that stall for 1 s, and the load's 8,500 handshakes shared two cores. That probably explains the closed ones; I did not confirm it. The load does not connect again, as `weir watch` does.
+The machine allows a node 9,000 connections. Above 7,875 it closes those that stall for 1 s, and the load's 8,500 handshakes shared two cores. A later run without TLS confirmed that: 8,500 watchers that sent their requests at once lost no connection in 20 s, and 8,500 that first stayed silent for 2.5 s lost 626, which is the excess and the second row's figure. An open watch is never closed. The load does not connect again, as `weir watch` does.
 
 ## Wrong guesses
 - **An age orders nothing in a storm.** The first version sent only the sync's age. The node subtracts it from the request's arrival, so the error is the request's delay, up to a

@@ -90,3 +90,29 @@ one core, and no disk is waited for. Git ran once, right after the first of Weir
 That is 5.0 times below Git's p99 in the same run, and **misses the target of 12**. Each sync receives 5 kB, and each follower had spent 2.1 to 2.5 CPU-seconds and 83 MB.
 The storm is bound by the agents' cores, and the [profile above](#the-sync-after-following-was-slower-than-a-download) gives the cause: the system calls on 40,000
 files, and their hashes. A factor of 12 needs 2.3 CPU-seconds for each agent, which would take files that are written before the merge.
+
+## Agents, and a watch
+
+An `--agent` workspace has no objects to apply deltas to. Its follower therefore fetched whole blobs, and its sync, which stores no pack, never looked at them.
+
+| Option | Verdict |
+|---|---|
+| The follower fills the store of pieces, and the sync finds them by key | A merge has its branch's pieces only for directories that the trunk has not changed ([bundles.md](bundles.md#wrong-guesses-and-open-ends)) |
+| The follower applies the deltas to the checked-out files, and writes packs | A job may be changing those files, and the packs are a second copy. Reasoned |
+| **The pieces stay as they arrived, and the sync takes entries from them by id** | Chosen. It is the code that reads a download, so it needs no trust in the follower |
+
+Eight agents of `full` on four shared cores and tmpfs, with transfer between hosts; one storm each, with different merges:
+
+| | p50, s | `history` and `plan` had ended | `blobs` had ended | Received by the sync |
+|---|---|---|---|---|
+| No following | 6.1 | 0.5 | 3.1 | 96 MB |
+| Following | 3.4 | 0.3 | 0.6 | 2.5 kB in 3 requests |
+
+That run showed a fault: each follower had received 303 MB for a branch of 96. A shallow workspace's history ends before the earlier storms' branches, so it took them for unmerged. It now asks a node.
+The first attempt took an empty history plan as the answer, but a plan always has its want.
+
+**The increments stay.** They were to be deleted with the arrival of bundles. But a follower needs the trees to know which blobs a sync will need, and for the reason above a merge's pieces of trees are not the branch's,
+so without them the sync would wait for the trees of 40,000 files. That cost was not measured. Workspaces that keep their blobs still get packs, since a mount reads those by id.
+
+**A watch now starts the rounds.** It holds no thread of a node any more, which was the reason for polling, and a poll lost up to 10 s of the time between a branch's push and its merge. The stream carries no plan: a plan depends on each follower's HEAD and profile.
+There is one for each follower, not for each host store, since the daemon holds no token. The followers of 200 machines were not measured.

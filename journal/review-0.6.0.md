@@ -10,7 +10,7 @@ It found no loss, stale read or read across repositories. It did not reach the s
 | A browse request for an annotated tag of a blob read the whole blob before its admission: four requests for 200 MiB took 1,276 MiB. Reproduced | Fixed |
 | A reader could make one plan request build every piece of its bundles | Fixed: 8 at most |
 | `weir login` gives an ID token to any server that states the studio's issuer and client | Fixed: the provider must [confirm the server's URL](sign-in.md#binding-a-token-to-its-server) |
-| A host keeps its listener at an old address while it shares at another, and for about ten minutes after its site stops allowing peers. Requests still need a credential | Open |
+| A host keeps its listener at an old address while it shares at another, and for about ten minutes after its site stops allowing peers. Requests still need a credential | Fixed: a listener closes when no repository uses its address, the host has lost that, or the tracker refuses a claim. An idle host still listens for up to five minutes |
 
 ## Sanitizers and fuzzing
 ASan with UBSan, and TSan, each ran 142 integration tests of the new code, and the unit tests of `net`, `platform`, `server`, `client` and `util`, and 87 of the 123 of `replication`.
