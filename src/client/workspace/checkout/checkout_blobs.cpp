@@ -7,6 +7,7 @@
 #include "client/host_store/host_store.h"
 #include "client/host_store/stored_pieces.h"
 #include "client/store/paths.h"
+#include "client/workspace/checkout/base_prefetcher.h"
 #include "client/workspace/checkout/moved_files.h"
 #include "platform/threads.h"
 
@@ -177,7 +178,9 @@ void CheckoutBlobs::stage_files(std::span<FileChange> changes) {
   staging_->changes = std::move(absent);
   staging_->consumer.emplace(repository_.get_directory().work_tree, root_, staging_->changes,
                              /*stores_blobs=*/false);
-  staging_->fetch = fetcher_.stage_blobs(std::move(request), *staging_->consumer);
+  run_with_base_prefetch(staging_->changes, *staging_->consumer, [&] {
+    staging_->fetch = fetcher_.stage_blobs(std::move(request), *staging_->consumer);
+  });
   throw_if_changes_missing(staging_->fetch->take_missing(), staging_->fetch->get_request(),
                            staging_->changes);
 }
