@@ -82,6 +82,7 @@ later one supersedes says so at its top.
 - [Writing 40,000 files](file-writes.md) (superseded in part)
 - [What a sync costs an agent](agent-cost.md)
 - [An agent's single pass](single-pass.md)
+- [What an agent adds to the floor](agent-critical-path.md)
 - [Waiting for the disk](file-flush.md)
 - [The build agent's workspace](agent-workspace.md)
 - [The platform layer](platform.md)
