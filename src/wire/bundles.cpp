@@ -104,6 +104,10 @@ BundlePlan BundlePlan::decode(ByteView message) {
   }
 }
 
+Bytes encode_blob_list_key(const std::vector<RequestedObject>& blobs) {
+  return encode_fields(BundlePieceKind::blob_list, blobs);
+}
+
 Bytes encode_single_blob_key(const RequestedObject& blob) {
   return encode_fields(BundlePieceKind::single_blob, blob);
 }

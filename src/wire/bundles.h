@@ -72,10 +72,18 @@ enum class BundlePieceKind : uint8_t {
   directory_ranges = 1,
   single_blob = 2,
   tree_edits = 3,
+  blob_list = 4,
 };
 
 // The key of the piece that holds only `blob`, as a delta on its base if that is smaller.
 Bytes encode_single_blob_key(const RequestedObject& blob);
+
+// Bounds the sum of the sizes of the blobs of a list.
+inline constexpr uint64_t kMaxBlobListBytes = 8 * kMebibyte;
+// The key of a list of this many is still below kMaxSliceKeyBytes.
+inline constexpr size_t kMaxBlobListLength = 32;
+// The key of one response with the records of the single pieces of `blobs`.
+Bytes encode_blob_list_key(const std::vector<RequestedObject>& blobs);
 
 // Clients send a request for the piece to the node that ranks highest for this, which builds it.
 inline uint64_t compute_piece_affinity(ByteView key) {

@@ -13,6 +13,7 @@ from support.damage import damage_entry, flip_bit
 from support.metering_proxy import ScriptedProxy
 from support.packs import ZERO_ID, GitObject, encode_pack, make_commit, make_tree, send_push
 from support.random_history import generate_history
+from support.relay_proxy import CREDENTIALS, RelayProxy
 from support.releases import needs_release, run_release_weir, use_release
 
 FILE_COUNT = 1200
@@ -127,6 +128,35 @@ def test_an_excluded_blob_is_a_piece_of_its_own(cluster, source):
     piece = client.send_piece_request(make_single_blob_key(blob_id, base_id)).body
     [(_, used_base_id, delta)] = parse_piece(piece)
     assert used_base_id == base_id and apply_delta(make_art(0)["art"], delta) == make_art(10)["art"]
+
+
+def test_a_list_of_blobs_joins_their_pieces(cluster, source):
+    client = publish(source, cluster)[0]
+    ids = [source.resolve_revision(f"old~{age}:art") for age in range(3)]
+    keys = [make_single_blob_key(ids[0], ids[1]), make_single_blob_key(ids[2])]
+
+    def send_list(members):
+        blobs = b"".join(key[1:] for key in members)
+        return client.send_piece_request(bytes([4, len(members)]) + blobs)
+
+    joined = send_list(keys).body
+    first, second = (client.send_piece_request(key).body for key in keys)
+    assert joined == first + second[2:] == send_list(keys).body
+    assert "the limit is" in send_list(keys * 15).text
+    assert send_list([keys[0], make_single_blob_key("12" * 20)]).status == 404
+
+
+def test_a_distant_client_asks_for_several_excluded_blobs_at_once(git, cluster, tmp_path):
+    source = git.init(tmp_path / "source")
+    art = {f"art{index}": random.Random(index).randbytes(300_000) for index in range(64)}
+    source.commit_files(make_files(0, range(100)) | art)
+    client = publish(source, cluster, "main")[0]
+    url, path = client.node.get_repository_url(client.name), tmp_path / "workspace"
+    with RelayProxy(cluster, delay_seconds=0.03) as proxy:
+        environment = {"http_proxy": f"http://{CREDENTIALS}@{proxy.address}"}
+        result = run_weir("clone", "--json", url, path, env=environment)
+    assert all((path / name).read_bytes() == content for name, content in art.items())
+    assert json.loads(result.stdout)["transfer"]["requests"] < len(art) / 2
 
 
 def test_malformed_and_foreign_keys_are_refused(cluster, source):

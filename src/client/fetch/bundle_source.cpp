@@ -22,6 +22,8 @@ constexpr double kMaxPeerExcessFactor = 8;
 // are not worth a connection to another host.
 constexpr uint64_t kMaxInlinedBytes = 512 * kKibibyte;
 constexpr uint64_t kMaxPeerInlinedBytes = 128 * kKibibyte;
+// From here on, a request for each excluded blob would leave the link idle.
+constexpr Milliseconds kMinListRoundTripTime{15};
 constexpr size_t kMaxRepeatedBlobDivisor = 32;
 // Compression and deltas make this a few megabytes.
 constexpr uint64_t kMaxSmallTransferContentBytes = 64 * kMebibyte;
@@ -63,18 +65,44 @@ wire::BundlePlan request_plan(BlobTransfer& transfer, size_t needed_count, bool 
   }
 }
 
-// Adds a piece to `plan` for each pending blob that its bundles exclude, or resolves it as large.
-void add_excluded_blobs(BlobTransfer& transfer, wire::BundlePlan& plan) {
-  RequestedBlobs& blobs = transfer.get_blobs();
+// Resolves the pending large blobs that the bundles of `plan` exclude. Returns the indexes and the
+// sizes of the other pending ones.
+std::vector<std::pair<size_t, uint64_t>> take_excluded_blobs(RequestedBlobs& blobs,
+                                                             const wire::BundlePlan& plan) {
+  std::vector<std::pair<size_t, uint64_t>> excluded;
   absl::flat_hash_set<size_t> added_indexes;
   for (const wire::LargeBlob& blob : plan.excluded_blobs) {
     const std::optional<size_t> index = blobs.find_pending(blob.id);
     if (index && blob.size >= wire::kLargeBlobBytes) {
       blobs.resolve_as_large(*index, blob.size);
     } else if (index && added_indexes.insert(*index).second) {
-      plan.pieces.push_back({.key = wire::encode_single_blob_key(transfer.describe_blob(*index)),
-                             .content_bytes = blob.size});
+      excluded.emplace_back(*index, blob.size);
     }
+  }
+  return excluded;
+}
+
+// Adds a piece to `plan` for each pending blob that its bundles exclude. Hosts share those pieces,
+// and each is on one node, so only a client of distant nodes asks for several at once.
+void add_excluded_blobs(BlobTransfer& transfer, bool has_peers, wire::BundlePlan& plan) {
+  const auto excluded = take_excluded_blobs(transfer.get_blobs(), plan);
+  const bool is_distant =
+      transfer.get_context().remote.get_round_trip_time() > kMinListRoundTripTime;
+  const size_t max_length =
+      has_peers || !is_distant
+          ? 1
+          : std::min(wire::kMaxBlobListLength, excluded.size() / transfer.get_thread_count() + 1);
+  for (size_t next = 0; next < excluded.size();) {
+    std::vector<wire::RequestedObject> list;
+    uint64_t content_bytes = 0;
+    do {
+      list.push_back(transfer.describe_blob(excluded[next].first));
+      content_bytes += excluded[next++].second;
+    } while (next < excluded.size() && list.size() < max_length &&
+             content_bytes + excluded[next].second <= wire::kMaxBlobListBytes);
+    plan.pieces.push_back({.key = list.size() == 1 ? wire::encode_single_blob_key(list.front())
+                                                   : wire::encode_blob_list_key(list),
+                           .content_bytes = content_bytes});
   }
 }
 
@@ -166,7 +194,7 @@ class BundleSource final : public BlobSource {
     }
     wire::BundlePlan plan =
         request_plan(transfer, request.blobs.size() - supplied_count, has_peers);
-    add_excluded_blobs(transfer, plan);
+    add_excluded_blobs(transfer, has_peers, plan);
     fetch_pieces(transfer, plan.pieces);
   }
 };

@@ -1,5 +1,6 @@
 #include "server/bundles/bundle_service.h"
 
+#include "server/bundles/joined_pieces.h"
 #include "server/bundles/piece_inlining.h"
 #include "server/diff/tree_selection.h"
 #include "server/http/native_pattern.h"
@@ -11,7 +12,8 @@ namespace {
 
 constexpr std::chrono::seconds kRemovalInterval{1};
 
-void send_piece(const PieceContent& content, net::Response& response) {
+// `content` is a PieceContent or a JoinedPieces.
+void send_piece(const auto& content, net::Response& response) {
   content.write_to(response.start_stream(wire::kContentType, content.get_size()));
 }
 
@@ -75,12 +77,21 @@ void BundleService::serve_plan(net::Request& request, net::Response& response) {
 
 void BundleService::serve_piece(net::Request& request, net::Response& response) {
   const RepositoryPointer repository = repositories_.get_repository(request);
-  const ServablePiece piece = ServablePiece::open(*repository, read_key_parameter(request));
+  const auto send = [&](const auto& content) {
+    send_piece(content, response);
+    sent_bytes_.Increment(static_cast<double>(content.get_size()));
+    response.wait_until_delivered();
+  };
+  Bytes key = read_key_parameter(request);
+  if (std::optional<JoinedPieces> list = JoinedPieces::try_open(*repository, key)) {
+    const auto ticket = admission_.admit(CostClass::bulk);
+    list->load_pieces(supplier_);
+    send(*list);
+    return;
+  }
+  const ServablePiece piece = ServablePiece::open(*repository, std::move(key));
   const auto ticket = admission_.admit(CostClass::bulk);
-  const PieceContent content = supplier_.get_piece(piece);
-  send_piece(content, response);
-  sent_bytes_.Increment(static_cast<double>(content.get_size()));
-  response.wait_until_delivered();
+  send(supplier_.get_piece(piece));
 }
 
 void BundleService::serve_piece_to_peer(net::Request& request, net::Response& response) {

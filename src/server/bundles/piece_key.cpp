@@ -55,8 +55,10 @@ PieceKey PieceKey::decode(git::HashAlgorithm algorithm, ByteView key) {
       return {decoder.read_to_end<wire::RequestedObject>()};
     case wire::BundlePieceKind::tree_edits:
       return {decoder.read_to_end<TreePieceKey>()};
+    case wire::BundlePieceKind::blob_list:
+      break;
   }
-  decoder.fail(fmt::format("kind {} is unknown", static_cast<int>(kind)));
+  decoder.fail(fmt::format("no stored piece has the kind {}", static_cast<int>(kind)));
 }
 
 std::vector<git::ObjectId> PieceKey::list_required_objects() const {
