@@ -140,6 +140,12 @@ def test_alerts_dashboard_and_manual_name_exported_metrics(start_cluster, tmp_pa
         f"object_store.secret_key_file={tmp_path / 'secret-key'}",
     ]
     cluster = start_cluster(voters=1, edges=1, settings=settings)
+    # An edge exports those of preloading once that is configured.
+    edge = cluster.edges[0]
+    edge.stop()
+    preload = "preload.branches = [{repository = 'absent', name = 'main'}]"
+    edge.config.write_text(f"{preload}\n{edge.config.read_text()}")
+    edge.start()
     cluster.nodes[0].call_admin("POST", "sites/local", {"networks": ["127.0.0.0/8"]})
     cluster.nodes[0].send_request("GET", "/absent.git/weir/v1/nodes")
     exported = "\n".join(node.send_request("GET", "/metrics").text for node in cluster.nodes)
