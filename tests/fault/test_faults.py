@@ -22,12 +22,15 @@ FAULT_GROUPS = {
     "history": ["recovery", "cloned-cluster"],
     "store": ["store-down", "store-wrong-reads", "store-wrong-writes", "store-off-and-on"],
     "store-stalls": ["store-hung", "store-cuts"],
+    "sites": ["lost-site", "slow-syncs", "starved-voter", "lossy-link", "flapping-link"],
     "interruptions": ["handover-pause", "stopped-edge"],
     "bundles": ["builder-death", "damaged-pieces", "compacted-bundles", "expired-bundles"],
 }
 OPERATIONS = ["light push", "light read", "light fetch", "light lock", "weir read", "git fetch"]
 OPERATIONS += ["light submit", "weir submit", "git history", "weir watch"]
 RUN_OPTIONS = "--duration 0 --hold 2 --retention 5 --edges 1 --clients 10 --interval 0.2".split()
+# A repeated push is recognized only for the retention period, which must outlast the outage.
+GROUP_OPTIONS = {"sites": ["--retention", "60"]}
 
 
 @pytest.mark.parametrize("group", FAULT_GROUPS)
@@ -39,6 +42,7 @@ def test_guarantees_hold_under_faults(group: str, tmp_path: Path) -> None:
         install_or_skip("install-object-store")
     directory = tmp_path / "run"
     command = [str(PROJECT_ROOT / "scripts" / "fault-test"), "run", str(directory), *RUN_OPTIONS]
+    command += GROUP_OPTIONS.get(group, [])
 
     exit_code = subprocess.call([*command, "--faults", *FAULT_GROUPS[group]])
 

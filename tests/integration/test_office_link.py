@@ -198,17 +198,32 @@ def test_an_edge_keeps_what_is_pushed_through_it(start_studio, program):
     studio = start_studio(OFFICE)
     edge = studio.cluster.nodes["edge1"]
     author, colleague = studio.clone(edge, "author", program=program), studio.clone(edge, "other")
-    files = generate_files("art", 1, 20 * MEGABYTE) | generate_files("code", 300, 7000)
+    # A larger upload has so many segments that they are merged during the sync.
+    files = generate_files("art", 1, 10 * MEGABYTE) | generate_files("code", 300, 7000)
     studio.source.git.open(author).commit_files(files)
     studio.run("office", program, "-C", author, "push")
     wait_until(
-        lambda: edge.get_metric(KEPT_METRIC, source="push") > 22.1 * MEGABYTE, "the push is kept"
+        lambda: edge.get_metric(KEPT_METRIC, source="push") > 12.1 * MEGABYTE, "the push is kept"
     )
 
     sync_bytes = studio.count_incoming_bytes("office", lambda: sync_workspaces(studio, [colleague]))
 
     assert sync_bytes < MEGABYTE
     check_files(colleague, files)
+
+
+def test_an_edge_finds_what_was_pushed_through_another_of_its_site(start_studio):
+    studio = start_studio({**OFFICE, "edge2": "office"})
+    first, second = studio.cluster.nodes["edge1"], studio.cluster.nodes["edge2"]
+    author = studio.clone(first, "author", program="git")
+    studio.source.git.open(author).commit_files(generate_files("art", 1, 20 * MEGABYTE))
+    studio.run("office", "git", "-C", author, "push")
+    wait_until(lambda: first.get_metric(KEPT_METRIC) > 20 * MEGABYTE, "the push is kept")
+
+    def clone_from_second_edge():
+        studio.clone(second, "colleague", program="git")
+
+    assert studio.count_incoming_bytes("office", clone_from_second_edge) < MEGABYTE
 
 
 def test_a_sync_behind_a_preloading_edge_is_local(start_studio):

@@ -1,6 +1,7 @@
 #include "server/edge/edge_cache.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
 
 #include <map>
 
@@ -18,6 +19,8 @@ constexpr size_t kMaxParallelBatchCount = 16;
 constexpr uint64_t kTargetBatchBytes = kMebibyte;
 constexpr uint64_t kMaxPrefetchedRunBytes = 16 * kMebibyte;
 constexpr uint64_t kMaxPrefetchBytes = 256 * kMebibyte;
+constexpr PeerTimeouts kCachedOnlyTimeouts{.silent = Milliseconds(500), .busy = Milliseconds(4000)};
+constexpr std::chrono::seconds kMaxFillDelay{2};
 constexpr size_t kValueHeaderBytes = 3 * sizeof(uint64_t);
 
 Bytes encode_value_header(uint64_t size_bytes, uint64_t checksum) {
@@ -229,6 +232,26 @@ void EdgeCache::store_value(const std::string& key, ByteView value) {
   write_blocks(key, kValueHeaderBytes, value);
 }
 
+std::shared_ptr<void> EdgeCache::delay_fills() {
+  const std::scoped_lock lock(delay_mutex_);
+  return {nullptr,
+          [this, position = fill_delays_.insert(get_deadline_after(kMaxFillDelay))](void*) {
+            const std::scoped_lock end_lock(delay_mutex_);
+            fill_delays_.erase(position);
+            delay_ended_.notify_all();
+          }};
+}
+
+void EdgeCache::wait_for_delays() {
+  std::unique_lock lock(delay_mutex_);
+  if (fill_delays_.empty()) {
+    return;
+  }
+  const Deadline deadline = *fill_delays_.rbegin();
+  delay_ended_.wait_until(lock, deadline,
+                          [&] { return fill_delays_.empty() || *fill_delays_.begin() > deadline; });
+}
+
 void EdgeCache::set_removal_listener(RemovalListener listener) {
   const std::scoped_lock lock(listener_mutex_);
   removal_listener_ = std::move(listener);
@@ -277,6 +300,9 @@ void EdgeCache::fill_blocks(std::vector<BlockBytes> blocks, const ValueVisitor& 
       return;
     }
     const BlockingScope blocking;
+    if (peers_.is_remote()) {
+      wait_for_delays();  // fill_batch() leaves out the bytes that have arrived meanwhile.
+    }
     run_on_threads(batches.size(), kMaxParallelBatchCount, [&](size_t index) {
       std::vector<BlockBytes> deferred = fill_batch(std::move(batches[index]), visit);
       const std::scoped_lock lock(mutex_);
@@ -340,13 +366,19 @@ std::vector<EdgeCache::BlockBytes> EdgeCache::fill_batch(Batch batch, const Valu
       ranges.push_back({(block.index * kBlockBytes) + part.lower(), length(part)});
     }
   }
+  const auto keep_value = [&](uint64_t offset, ByteView value) {
+    store(segment, offset, value);
+    if (visit) {
+      visit(offset, value);
+    }
+  };
   try {
-    download_ranges(segment, batch.sources, ranges, [&](uint64_t offset, ByteView value) {
-      store(segment, offset, value);
-      if (visit) {
-        visit(offset, value);
-      }
-    });
+    // An edge that is not the owner may have the bytes from a push, a merge or the owner's absence.
+    if (peers_.is_remote() &&
+        (batch.sources.empty() || batch.sources.front().role == replication::Role::voter)) {
+      ranges = copy_from_site(segment, std::move(ranges), keep_value);
+    }
+    download_ranges(segment, batch.sources, ranges, keep_value);
   } catch (const Error& error) {
     // The waiters share an outage, or they would meet its timeouts one after another. Any other
     // failure may concern only bytes that they do not need.
@@ -354,6 +386,42 @@ std::vector<EdgeCache::BlockBytes> EdgeCache::fill_batch(Batch batch, const Valu
     throw;
   }
   return deferred;
+}
+
+std::vector<SegmentRange> EdgeCache::copy_from_site(const SegmentAddress& segment,
+                                                    std::vector<SegmentRange> ranges,
+                                                    const ValueVisitor& visit) {
+  for (const Peer& edge : peers_.list_site_edges()) {
+    std::vector<SegmentRange> missing;
+    for (size_t begin = 0; begin < ranges.size(); begin += kMaxListedRangeCount) {
+      const auto listed =
+          std::span(ranges).subspan(begin, std::min(ranges.size() - begin, kMaxListedRangeCount));
+      const std::string target =
+          fmt::format("{}&{}=1", make_range_list_target(segment.repository_id, segment.id, listed),
+                      kCachedOnlyParameter);
+      Bytes body;
+      std::vector<ByteView> values(listed.size());
+      try {
+        if (!peers_.is_suspected(edge)) {
+          body =
+              peers_.send(edge, peers_.make_request(edge, "GET", target, kCachedOnlyTimeouts)).body;
+          values = split_range_values(body, listed);
+        }
+      } catch (const Error& error) {
+        spdlog::debug("cannot copy cached bytes from {}: {}", edge.name, error.what());
+      }
+      for (size_t index = 0; index < listed.size(); ++index) {
+        if (values[index].size() == listed[index].length) {
+          bytes_from_edges_.Increment(static_cast<double>(values[index].size()));
+          visit(listed[index].offset, values[index]);
+        } else {
+          missing.push_back(listed[index]);
+        }
+      }
+    }
+    ranges = std::move(missing);
+  }
+  return ranges;
 }
 
 void EdgeCache::download_ranges(const SegmentAddress& segment, const std::vector<Peer>& sources,

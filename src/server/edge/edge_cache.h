@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <future>
+#include <set>
 
 #include "server/edge/disk_cache.h"
 #include "server/metrics/metrics.h"
@@ -61,6 +62,10 @@ class EdgeCache {
   std::optional<Bytes> find_value(const std::string& key);
   void store_value(const std::string& key, ByteView value);
 
+  // Announces stores that may make a fill unnecessary. On a remote edge, fills wait until the
+  // result is destroyed, for at most 2 s from now. It must not outlive the cache.
+  [[nodiscard]] std::shared_ptr<void> delay_fills();
+
   // The listener gets each of the reported segments that has blobs or chunks. It must not block.
   using RemovalListener =
       std::function<void(replication::RepositoryId, const storage::SegmentPointer&)>;
@@ -90,9 +95,15 @@ class EdgeCache {
                                 std::vector<BlockBytes>& blocks);
   // Passes what it downloads to `visit`, if that is set, from several threads.
   void fill_blocks(std::vector<BlockBytes> blocks, const ValueVisitor& visit);
+  // Waits for the delays that exist now.
+  void wait_for_delays();
   std::vector<Batch> group_missing_bytes(std::vector<BlockBytes> blocks);
   // Returns the blocks that another thread is filling.
   std::vector<BlockBytes> fill_batch(Batch batch, const ValueVisitor& visit);
+  // Passes the ranges that another edge of the site has cached to `visit`, and returns the rest.
+  std::vector<SegmentRange> copy_from_site(const SegmentAddress& segment,
+                                           std::vector<SegmentRange> ranges,
+                                           const ValueVisitor& visit);
   void download_ranges(const SegmentAddress& segment, const std::vector<Peer>& sources,
                        std::span<const SegmentRange> ranges, const ValueVisitor& visit);
   // These take the prefix of the keys of a segment's or a value's blocks.
@@ -102,6 +113,9 @@ class EdgeCache {
 
   DiskCache files_;
   PeerClient& peers_;
+  std::mutex delay_mutex_;  // Guards the next field.
+  std::multiset<Deadline> fill_delays_;
+  std::condition_variable delay_ended_;
   std::mutex listener_mutex_;  // Guards the next field, and is held during its calls.
   RemovalListener removal_listener_;
   std::mutex mutex_;                                                  // Guards `fills_`.

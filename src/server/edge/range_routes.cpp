@@ -13,7 +13,14 @@ void register_range_routes(Router& router, RepositoryRegistry& repositories,
     const std::vector<SegmentRange> ranges =
         parse_range_list(request.get_parameter(kRangeListParameter));
     Bytes body;
-    if (edge_cache != nullptr) {
+    if (edge_cache != nullptr && request.parameters.contains(kCachedOnlyParameter)) {
+      for (const SegmentRange& range : ranges) {
+        Bytes value(range.length, '\0');
+        append_range_value(body, edge_cache->try_read(segment, range.offset, value)
+                                     ? ByteView(value)
+                                     : ByteView());
+      }
+    } else if (edge_cache != nullptr) {
       for (const Bytes& value : edge_cache->read_through(segment, ranges)) {
         append_range_value(body, value);
       }

@@ -80,18 +80,26 @@ std::vector<Peer> PeerClient::list_voters(uint64_t affinity) const {
   return voters;
 }
 
+std::vector<Peer> PeerClient::list_site_edges() const {
+  std::vector<Peer> edges = replica_.get_membership().members;
+  const auto sites = sites_.get_map();
+  std::erase_if(edges, [&](const Peer& peer) {
+    return peer.role != replication::Role::edge || peer.name == get_self().name ||
+           !sites->is_in_own_site(peer) || is_suspected(peer);
+  });
+  return edges;
+}
+
 std::vector<Peer> PeerClient::list_sources(uint64_t affinity) const {
   std::vector<Peer> sources = list_voters(affinity);
   if (!is_edge()) {
     return sources;
   }
-  const replication::Membership membership = replica_.get_membership();
-  const auto sites = sites_.get_map();
+  const std::vector<Peer> edges = list_site_edges();
   const bool skips_busy_edges = passes_busy_edges();
   const Peer* owner = &get_self();
-  for (const Peer& peer : membership.members) {
-    if (peer.role == replication::Role::edge && sites->is_in_own_site(peer) &&
-        get_rank(peer, affinity) > get_rank(*owner, affinity) && !is_suspected(peer) &&
+  for (const Peer& peer : edges) {
+    if (get_rank(peer, affinity) > get_rank(*owner, affinity) &&
         !(skips_busy_edges && is_busy(peer))) {
       owner = &peer;
     }

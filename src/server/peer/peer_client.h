@@ -59,6 +59,9 @@ class PeerClient {
   // it is remote: the bytes would cross its site's link twice.
   std::vector<Peer> list_sources(uint64_t affinity) const;
 
+  // The other edges of this node's site that are not suspected.
+  std::vector<Peer> list_site_edges() const;
+
   // Returns a request for `target`, a path and query, that stop() cancels.
   net::ClientRequest make_request(const Peer& peer, std::string method,
                                   std::string_view target) const;

@@ -12,6 +12,8 @@ namespace weir::server {
 inline constexpr size_t kMaxListedRangeCount = 1000;
 inline constexpr std::string_view kRangeListEndpoint = "ranges";
 inline constexpr std::string_view kRangeListParameter = "list";
+// If it is present, an edge fills nothing, and answers an uncached range with an empty value.
+inline constexpr std::string_view kCachedOnlyParameter = "cached";
 
 struct SegmentRange {
   uint64_t offset = 0;

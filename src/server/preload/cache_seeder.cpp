@@ -53,9 +53,15 @@ class EntryKeeper {
     if (stop_token_.stop_requested()) {
       throw Error(ErrorCode::unavailable, "the node is stopping");
     }
-    const storage::ObjectReader reader = repository_.get_objects().open_reader();
-    store_batch(reader, reader.find_all(objects_.ids), objects_);
-    store_batch(reader, reader.find_chunks(chunks_.ids), chunks_);
+    // A merge reports only the segments that this node had opened before it.
+    do {
+      written_segments_.clear();
+      const storage::ObjectReader reader = repository_.get_objects().open_reader();
+      store_batch(reader, reader.find_all(objects_.ids), objects_);
+      store_batch(reader, reader.find_chunks(chunks_.ids), chunks_);
+    } while (is_written_segment_removed());
+    objects_ = {};
+    chunks_ = {};
     batch_bytes_ = 0;
   }
 
@@ -66,13 +72,18 @@ class EntryKeeper {
   };
 
   void store_batch(const storage::ObjectReader& reader,
-                   std::span<const std::optional<storage::Ordinal>> ordinals, Batch& batch) {
+                   std::span<const std::optional<storage::Ordinal>> ordinals, const Batch& batch) {
     for (size_t index = 0; index < ordinals.size(); ++index) {
       if (const std::optional<storage::Ordinal>& ordinal = ordinals[index]) {
         store_entry(reader.locate(*ordinal), batch.entries[index]);
       }
     }
-    batch = {};
+  }
+
+  bool is_written_segment_removed() const {
+    const storage::ObjectReader reader = repository_.get_objects().open_reader();
+    return !std::ranges::all_of(written_segments_,
+                                [&](const auto& id) { return reader.has_segment(id); });
   }
 
   void store_entry(const storage::EntryLocation& entry, ByteView stored_bytes) {
@@ -82,6 +93,7 @@ class EntryKeeper {
         table.is_intact({entry.index, entry.index + 1}, stored_bytes)) {
       cache_.store({repository_.get_id(), entry.segment->get_id()}, table.get_offset(entry.index),
                    stored_bytes);
+      written_segments_.insert(entry.segment->get_id());
       kept_bytes_.Increment(static_cast<double>(stored_bytes.size()));
     }
   }
@@ -90,6 +102,7 @@ class EntryKeeper {
   Repository& repository_;
   prometheus::Counter& kept_bytes_;
   const std::stop_token stop_token_;
+  absl::flat_hash_set<storage::SegmentId> written_segments_;
   Batch objects_;
   Batch chunks_;
   uint64_t batch_bytes_ = 0;
@@ -186,7 +199,7 @@ void CacheSeeder::keep_upload(replication::RepositoryId repository_id, UploadKin
 }
 
 void CacheSeeder::add_task(std::function<void()> task) {
-  const auto run_task = [task = std::move(task)] {
+  const auto run_task = [task = std::move(task), delay = cache_.delay_fills()] {
     try {
       task();
     } catch (const std::exception& error) {

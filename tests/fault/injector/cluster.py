@@ -6,7 +6,7 @@ from pathlib import Path
 from typing import Any, Callable, Optional, Sequence
 
 from fault.injector.machine import Machine
-from fault.injector.network import Host, create_bridge
+from fault.injector.network import CLIENT_ADDRESS, Host, create_bridge
 from fault.injector.sandbox import SCRATCH_DIRECTORY
 from fault.record import Event, Kind, Outcome, Recorder
 from fault.workload.runner import RECOVERY_TIMEOUT_SECONDS
@@ -18,6 +18,8 @@ from support.waiting import POLL_INTERVAL_SECONDS, wait_until
 # that a clock jump tests more than their rejection. Other tokens have the default lifetime.
 _CERTIFICATE_CLOCK_OFFSET = "-730d"
 _TOKEN_LIFETIME = "1000d"
+# With sites, the voters are 20, 40 and 80 ms from the office, and 60 to 120 ms apart.
+_VOTER_DELAYS_SECONDS = [0.01, 0.02, 0.04]
 
 
 class Cluster:
@@ -30,6 +32,8 @@ class Cluster:
         self.ca_file = directory / "ca.pem"
         self.token = ""
         self.store_proxy: Optional[StoreProxy] = None
+        # If set before `start`, each voter is at a site of its own, and the rest at one office.
+        self.has_sites = False
         self._directory = directory
         self._recorder = recorder
         self._settings = list(settings)
@@ -40,6 +44,10 @@ class Cluster:
     @property
     def voters(self) -> list[Machine]:
         return [machine for machine in self.machines if machine.role == "voter"]
+
+    @property
+    def edges(self) -> list[Machine]:
+        return [machine for machine in self.machines if machine.role == "edge"]
 
     def attach_store(self, proxy: StoreProxy) -> None:
         """Call it before `start`, which then turns the tier on."""
@@ -58,11 +66,13 @@ class Cluster:
         self.token = run_command([*command, "--lifetime", _TOKEN_LIFETIME, "admin"]).stdout.strip()
         if self.store_proxy:
             self.run_admin("object-store", "enable", "--redundant")
+        if self.has_sites:
+            self._declare_sites()
 
     def start_machines(self, roles: Sequence[str]) -> list[Machine]:
         """Creates and starts machines. The caller adds them to `machines`."""
         numbers = range(self._host_count + 1, self._host_count + 1 + len(roles))
-        hosts = [Host(f"{role}{number}", number) for role, number in zip(roles, numbers)]
+        hosts = [self._create_host(role, number) for role, number in zip(roles, numbers)]
         self._host_count += len(roles)
         clock_file = SCRATCH_DIRECTORY / "certificate-clock"
         clock_file.write_text(_CERTIFICATE_CLOCK_OFFSET)
@@ -117,6 +127,18 @@ class Cluster:
         while time.monotonic() < deadline:
             self._restart_exited_servers()
             time.sleep(POLL_INTERVAL_SECONDS)
+
+    def _create_host(self, role: str, number: int) -> Host:
+        is_distant = self.has_sites and role == "voter"
+        delay_seconds = _VOTER_DELAYS_SECONDS[(number - 1) % len(_VOTER_DELAYS_SECONDS)]
+        return Host(f"{role}{number}", number, delay_seconds if is_distant else 0)
+
+    def _declare_sites(self) -> None:
+        addresses = {voter.name: [voter.host.address] for voter in self.voters}
+        addresses["office"] = [CLIENT_ADDRESS, *(edge.host.address for edge in self.edges)]
+        for name, site_addresses in addresses.items():
+            networks = [f"{address}/32" for address in site_addresses]
+            self.run_admin("site", "add", name, "--network", *networks)
 
     def _restart_exited_servers(self) -> None:
         """Acts as the service manager. An exit that no fault explains is a failed assertion."""

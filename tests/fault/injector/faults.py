@@ -16,6 +16,7 @@ from fault.injector import (
     operations,
     overload,
     process_faults,
+    site_faults,
     store_faults,
 )
 from fault.injector.injector import Fault
@@ -33,6 +34,15 @@ STORE_FAULTS: dict[str, Fault] = {
     "store-off-and-on": store_faults.turn_tier_off_and_on,
     "cloned-cluster": history_faults.clone_cluster,
     "store-overload": overload.overload_with_store,
+}
+# A run with one of these has sites and latency, for its other faults too.
+SITE_FAULTS: dict[str, Fault] = {
+    "lost-site": site_faults.lose_site,
+    "cut-off-office": site_faults.cut_off_office,
+    "slow-syncs": site_faults.delay_syncs,
+    "starved-voter": site_faults.starve_voter,
+    "lossy-link": site_faults.lose_packets,
+    "flapping-link": site_faults.flap_link,
 }
 OVERLOAD_FAULTS = {"overload", "overload-pause", "store-overload"}
 # These run only if named, so that a seed keeps its sequence of the default faults.
@@ -99,8 +109,9 @@ FAULTS: dict[str, Fault] = {
     "overload": overload.overload_cluster,
     **OPTIONAL_FAULTS,
     **STORE_FAULTS,
+    **SITE_FAULTS,
 }
 # An overload needs admission limits that are too small for the other faults. A run that is killed
 # while a disk is frozen leaves processes that end only after `fsfreeze --unfreeze`.
-_NON_DEFAULT_FAULTS = {"overload", "frozen-disk", *OPTIONAL_FAULTS, *STORE_FAULTS}
+_NON_DEFAULT_FAULTS = {"overload", "frozen-disk", *OPTIONAL_FAULTS, *STORE_FAULTS, *SITE_FAULTS}
 DEFAULT_FAULTS = [name for name in FAULTS if name not in _NON_DEFAULT_FAULTS]

@@ -32,8 +32,11 @@ class FaultInjector:
             machine.may_exit = machine.may_crash = False
         return self._event
 
+    def draw_hold_seconds(self) -> float:
+        return self._max_hold_seconds * self.random.uniform(0.3, 1)
+
     def hold(self) -> None:
-        self.cluster.supervise(self._max_hold_seconds * self.random.uniform(0.3, 1))
+        self.cluster.supervise(self.draw_hold_seconds())
 
     def hold_without_quorum(self) -> None:
         with self._recorder.record(Event(Kind.NO_QUORUM)):

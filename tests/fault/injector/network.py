@@ -1,7 +1,9 @@
 """One network namespace for each node, joined by a bridge. Clients are on the bridge itself."""
 
 from pathlib import Path
+from typing import Optional
 
+from fault.injector.delay_line import DelayLine
 from support.programs import run_command
 
 _SUBNET = "10.0.0"
@@ -21,12 +23,20 @@ def create_bridge() -> None:
 
 
 class Host:
-    def __init__(self, name: str, number: int) -> None:
+    """`delay_seconds` is the latency each way between the host and the bridge."""
+
+    def __init__(self, name: str, number: int, delay_seconds: float = 0) -> None:
         self.name = name
         self.address = f"{_SUBNET}.{number}"
         self.namespace_file = Path("/run/netns") / name
         _run_ip(f"netns add {name}")
-        _run_ip(f"link add name {name} up master bridge0 type veth peer name eth0 netns {name}")
+        self._delay_line: Optional[DelayLine] = None
+        if delay_seconds > 0:
+            self._delay_line = DelayLine((name, "eth0"), delay_seconds)
+            _run_ip(f"link set eth0 netns {name}")
+            _run_ip(f"link set {name} up master bridge0")
+        else:
+            _run_ip(f"link add name {name} up master bridge0 type veth peer name eth0 netns {name}")
         _run_ip(f"-n {name} address add {self.address}/{_PREFIX_LENGTH} dev eth0")
         self.set_link_state(is_up=True)
         _run_ip(f"-n {name} link set lo up")
@@ -35,9 +45,16 @@ class Host:
         """While the link is down, not even a connection reset leaves the host."""
         _run_ip(f"-n {self.name} link set eth0 {'up' if is_up else 'down'}")
 
+    def set_loss(self, fraction: float) -> None:
+        assert self._delay_line is not None, f"{self.name} has no delay line"
+        self._delay_line.set_loss(fraction)
+
     def drop_packets_to(self, other: "Host") -> None:
+        self.drop_packets_to_address(other.address)
+
+    def drop_packets_to_address(self, address: str) -> None:
         """Loses the packets silently, by sending them to a MAC address that no host has."""
-        entry = f"{other.address} lladdr {_UNUSED_MAC_ADDRESS} dev eth0 nud permanent"
+        entry = f"{address} lladdr {_UNUSED_MAC_ADDRESS} dev eth0 nud permanent"
         _run_ip(f"-n {self.name} neighbor replace {entry}")
 
     def limit_rate(self, kilobits_per_second: int, is_outgoing: bool) -> None:

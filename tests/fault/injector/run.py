@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Iterator, Sequence
 
 from fault.injector.cluster import Cluster
-from fault.injector.faults import FAULTS, OVERLOAD_FAULTS, STORE_FAULTS
+from fault.injector.faults import FAULTS, OVERLOAD_FAULTS, SITE_FAULTS, STORE_FAULTS
 from fault.injector.injector import FaultInjector
 from fault.injector.network import CLIENT_ADDRESS
 from fault.injector.overload import ADMISSION_SETTINGS
@@ -44,6 +44,7 @@ def run_with_faults(options: RunOptions, load: WorkloadOptions, recorder: Record
     settings += ADMISSION_SETTINGS if OVERLOAD_FAULTS & {*options.fault_names} else []
     has_fake_clock = "clock-jump" in options.fault_names
     cluster = Cluster(options.output_directory, recorder, settings, has_fake_clock)
+    cluster.has_sites = bool(SITE_FAULTS.keys() & options.fault_names)
     with contextlib.ExitStack() as stack:
         if STORE_FAULTS.keys() & options.fault_names:
             store = stack.enter_context(run_object_store(SCRATCH_DIRECTORY / "store"))
