@@ -59,6 +59,7 @@ later one supersedes says so at its top.
 - [Hosts serve each other](swarm.md)
 - [One request for each source, and a simulation of 10,000 hosts](piece-scheduler.md)
 - [Sites: one declaration in place of a setting on every host](sites.md)
+- [Each byte crosses an office's link once, and a cut-off office still reads](offices.md)
 - [Who gives way under overload](overload.md)
 - [Small reads beside bulk transfers](small-reads.md)
 - [One connection for a small sync](one-connection.md)
