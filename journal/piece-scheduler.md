@@ -43,8 +43,11 @@ The real tracker and schedulers run on a model of links of 125 MB/s, each 0.7 to
   The price is a withholding first host: the worst seed went from 6.4 to 13.8 s.
 - **Crawling hosts blamed their sources,** and took 528 copies from the nodes. After two slow sources in a row, a host now suspects its own link. Five in a row was tried, and sent 12 copies.
 - **One healthy host in 10,000 took 31 s.** Two of its parents had failed, and the other two crawled at just above the minimum rate, so none looked slow beside another. A failed source is now replaced by a new one: 6 s.
+- **Idle sources must not take over.** They gained 3% above. But a host claims chunks only as its file advances, about 16 pieces ahead, and then a source that lacks a piece holds it back from the parent that has it.
+  With 200 pieces of 2 MB, p99 was 14.0 s with that rule and 9.9 s without, against 7.5 s when all are claimed at once. The rule is deleted. Claiming 32 ahead gave 9.7 s with the rule, so a longer window is the next step.
+- **A rate that decays with each request is unstable.** With waits of 60 ms, a few empty answers made healthy parents look slow, and that p99 became 15.7 s. With a decay by time it is 10.0 s, and 9.4 s with the real waits.
 
-10,000 hosts that start within 1 s, with faults in a tenth of them at 0.5 s; the mean of two seeds. Every healthy host finished.
+10,000 hosts that start within 1 s, with faults in a tenth of them at 0.5 s; the mean of two seeds, before the last two of those changes. Every healthy host finished.
 
 | Fault | p50, s | p99, s | Last, s | Copies from the nodes | Copies received | Connections |
 |---|---|---|---|---|---|---|

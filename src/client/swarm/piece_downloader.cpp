@@ -51,7 +51,8 @@ void PieceDownloader::add_jobs(std::span<const PieceJobPointer> jobs) {
     PieceScheduler::PieceOptions options{
         .depth = job->depth,
         .max_node_request_count = job->max_node_request_count,
-        .is_node_distant = job->remote.get_round_trip_time() > kMaxNearRoundTripTime};
+        .is_node_distant = job->remote.get_round_trip_time() > kMaxNearRoundTripTime,
+        .is_urgent = job->is_urgent};
     for (wire::proto::Host& host : std::exchange(job->sources, {})) {
       options.sources.push_back(compute_checksum(host.SerializeAsString()));
       hosts_.try_emplace(options.sources.back(), std::move(host));

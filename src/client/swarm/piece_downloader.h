@@ -39,6 +39,7 @@ struct PieceJob {
   std::vector<wire::proto::Host> sources;
   uint32_t depth = 0;
   size_t max_node_request_count = 1;
+  bool is_urgent = false;
 
   // The downloader's mutex guards these.
   PieceScheduler::PieceNumber number = 0;
@@ -60,7 +61,7 @@ class PieceDownloader {
   // From now on requests carry the credential of `claim`, and its keys check the pieces. Call it
   // before add_jobs().
   void record_claim(const wire::proto::ClaimResponse& claim);
-  // They are downloaded in about this order, after the earlier ones.
+  // They are downloaded in about this order, after the earlier ones, and urgent ones first.
   void add_jobs(std::span<const PieceJobPointer> jobs);
   void cancel_jobs(std::span<const PieceJobPointer> jobs);
   // Returns when the job has ended, with or without a stored piece. Throws the job's outage, or

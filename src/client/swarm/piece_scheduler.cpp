@@ -1,6 +1,7 @@
 #include "client/swarm/piece_scheduler.h"
 
 #include <algorithm>
+#include <cmath>
 #include <span>
 
 #include "util/bytes.h"
@@ -20,6 +21,8 @@ constexpr Milliseconds kParentWait{200};
 constexpr Milliseconds kOtherSourceWait{50};
 constexpr Milliseconds kStallTimeout{600};
 constexpr Milliseconds kRequestTimeout = std::chrono::seconds(10);
+// If a node is the only other source, a false alarm costs the site a whole copy.
+constexpr int kLastSourceFactor = 3;
 
 // A host lags if another one is this many times as fast.
 constexpr double kLagFactor = 3;
@@ -29,8 +32,8 @@ constexpr double kMaxSlownessFactor = 16;
 constexpr Milliseconds kRateCheckInterval{400};
 // If more hosts in a row are too slow, this host's own link is slow.
 constexpr size_t kMaxSlowHostCount = 2;
-// The weight of a host's earlier requests in its rate.
-constexpr double kRateDecay = 0.6;
+// In a host's rate, a request loses the factor e of its weight for each such time of later ones.
+constexpr Milliseconds kRateDecayTime{600};
 
 // Without any delivery for these times, new connections are opened, and then nodes are asked.
 constexpr Milliseconds kConnectDelay{1000};
@@ -64,10 +67,11 @@ PieceScheduler::PieceNumber PieceScheduler::add_piece(const PieceOptions& option
   if (pieces_.empty()) {
     erase_unused_hosts(now);
   }
-  Piece& piece = pieces_[next_number_] = {.depth = options.depth,
-                                          .max_node_request_count = options.max_node_request_count,
-                                          .is_node_distant = options.is_node_distant,
-                                          .add_time = now};
+  const PieceNumber number = options.is_urgent ? next_urgent_number_++ : next_number_++;
+  Piece& piece = pieces_[number] = {.depth = options.depth,
+                                    .max_node_request_count = options.max_node_request_count,
+                                    .is_node_distant = options.is_node_distant,
+                                    .add_time = now};
   for (const HostId id :
        std::span(options.sources).first(std::min(options.sources.size(), kMaxSourceCount))) {
     Host& host = hosts_[id];
@@ -75,7 +79,7 @@ PieceScheduler::PieceNumber PieceScheduler::add_piece(const PieceOptions& option
     host.use_time = std::max(host.use_time, now);
     piece.sources.push_back(&host);
   }
-  return next_number_++;
+  return number;
 }
 
 void PieceScheduler::remove_piece(PieceNumber number) {
@@ -105,14 +109,6 @@ std::vector<PieceScheduler::Request> PieceScheduler::plan_requests(size_t runnab
       assign_to_host(number, piece, *parent, now);
     }
   }
-  // A source that has nothing of its own to send takes over what the others have not begun.
-  for (auto& [number, piece] : pieces_) {
-    if (!piece.is_requested) {
-      assign_in_turn(
-          number, piece, nullptr,
-          [](const Host& host) { return host.is_connected && host.own_count == 0; }, now);
-    }
-  }
 
   auto busy_count = static_cast<size_t>(
       std::ranges::count_if(hosts_, [](const auto& entry) { return entry.second.is_busy; }));
@@ -124,8 +120,13 @@ std::vector<PieceScheduler::Request> PieceScheduler::plan_requests(size_t runnab
       host.is_busy = true;
       host.is_connected = true;
       std::ranges::sort(batch);
-      requests.push_back({id, std::move(batch), scale_ * wait, scale_ * (wait + kStallTimeout),
-                          scale_ * kRequestTimeout, now});
+      const auto is_usable = [&](const Host* source) { return source->is_usable(now); };
+      const bool is_last_source =
+          std::ranges::count_if(pieces_.at(batch.front()).sources, is_usable) == 1;
+      host.timeout_factor = scale_ * (is_last_source ? kLastSourceFactor : 1);
+      requests.push_back({id, std::move(batch), scale_ * wait,
+                          scale_ * wait + host.timeout_factor * kStallTimeout,
+                          host.timeout_factor * kRequestTimeout, now});
     } else {
       std::ranges::for_each(batch, [&](PieceNumber key) { pieces_.at(key).is_requested = false; });
     }
@@ -138,7 +139,7 @@ bool PieceScheduler::record_bytes(HostId host_id, uint64_t byte_count, Clock::du
   host.request_bytes += byte_count;
   host.unchecked_bytes += byte_count;
   host.unchecked_time += read_time;
-  if (host.unchecked_time < scale_ * kRateCheckInterval) {
+  if (host.unchecked_time < host.timeout_factor * kRateCheckInterval) {
     return true;
   }
   const double rate = static_cast<double>(std::exchange(host.unchecked_bytes, 0)) /
@@ -184,10 +185,11 @@ void PieceScheduler::finish_request(const Request& request, bool has_failed,
   } else {
     host.is_busy = false;
     host.has_delivered |= host.request_bytes > 0;
+    const Seconds duration = now - request.start_time;
+    const double decay = std::exp(-duration / (scale_ * kRateDecayTime));
     host.recent_bytes =
-        kRateDecay * host.recent_bytes + static_cast<double>(std::exchange(host.request_bytes, 0));
-    host.recent_seconds =
-        kRateDecay * host.recent_seconds + Seconds(now - request.start_time).count();
+        decay * host.recent_bytes + static_cast<double>(std::exchange(host.request_bytes, 0));
+    host.recent_seconds = decay * host.recent_seconds + duration.count();
   }
   host.use_time = now;
   best_rate_ = 0;

@@ -6,9 +6,9 @@
 // unless a request is aborted.
 //
 // A piece normally comes from its *parent*, the first of its sources. It is also requested from the
-// other connected sources if the parent has failed or lags behind them, or if they have nothing
-// else to send. A new connection costs a TLS handshake, so the remaining sources are used only in
-// place of a failed one, or if nothing arrives.
+// other connected sources if the parent has failed or lags behind them. A new connection costs a
+// TLS handshake, so the remaining sources are used only in place of a failed one, or if nothing
+// arrives.
 //
 // A source that is still downloading says so, and it repairs its own sources' faults. It may be
 // waiting for a slow link to the nodes, which further requests would slow down until every host
@@ -35,7 +35,7 @@ namespace weir::client {
 class PieceScheduler {
  public:
   using HostId = uint64_t;
-  using PieceNumber = uint64_t;  // Pieces with lower numbers are requested first.
+  using PieceNumber = int64_t;  // Pieces with lower numbers are requested first.
 
   struct PieceOptions {
     std::vector<HostId> sources;  // Best first. Without any, a node is asked.
@@ -43,6 +43,7 @@ class PieceScheduler {
     // A node is asked for the piece only while fewer requests to nodes are in flight.
     size_t max_node_request_count = 1;
     bool is_node_distant = false;  // Whether the site probably shares a slow link to the nodes.
+    bool is_urgent = false;  // A thread waits for it, so it passes the pieces that are prefetched.
   };
 
   struct Request {
@@ -90,6 +91,7 @@ class PieceScheduler {
     Deadline excluded_until;
     Clock::time_point use_time;  // Of the latest piece or request that has named it.
     uint64_t request_bytes = 0;  // Of the request in flight.
+    int timeout_factor = 1;      // Likewise.
     double recent_bytes = 0;
     double recent_seconds = 0;
     // Since the last check for the minimum rate.
@@ -127,6 +129,7 @@ class PieceScheduler {
   std::map<HostId, Host> hosts_;  // Pieces point into it.
   absl::btree_map<PieceNumber, Piece> pieces_;
   PieceNumber next_number_ = 0;
+  PieceNumber next_urgent_number_ = INT64_MIN;
   size_t node_request_count_ = 0;
   Clock::time_point delivery_time_;  // Of the latest piece from any host.
   double best_rate_ = 0;             // Among the connected hosts.

@@ -51,7 +51,8 @@ PieceTransfer::PieceTransfer(std::shared_ptr<SwarmMembership> membership, const 
                                               .remote = remote_,
                                               .request = std::move(request),
                                               .body = std::move(body),
-                                              .max_node_request_count = node_request_count}));
+                                              .max_node_request_count = node_request_count,
+                                              .is_urgent = requests.size() == 1}));
     }
   }
   stages_.resize(jobs_.size());

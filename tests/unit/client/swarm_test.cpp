@@ -64,12 +64,19 @@ class PieceSchedulerTest : public testing::Test {
 TEST_F(PieceSchedulerTest, AHostHasOneRequestInFlightForSeveralPieces) {
   add_pieces(10, {kParent, kAlternate});
   const Request request = plan_one_request();
+  EXPECT_EQ(request.stall_timeout, 800ms);
   EXPECT_EQ(request.host, kParent);
   EXPECT_THAT(request.pieces, ElementsAre(0, 1, 2, 3, 4, 5, 6, 7));
   EXPECT_THAT(plan_requests(), testing::IsEmpty());
   deliver_pieces(request, 6);
   EXPECT_THAT(plan_one_request().pieces, ElementsAre(6, 7, 8, 9));
   EXPECT_THAT(scheduler_.list_connected_hosts(), ElementsAre(kParent));
+}
+
+TEST_F(PieceSchedulerTest, AnUrgentPiecePassesThePrefetchedOnes) {
+  add_pieces(10, {kParent});
+  const auto number = scheduler_.add_piece({.sources = {kParent}, .is_urgent = true}, now_);
+  EXPECT_EQ(plan_one_request().pieces.front(), number);
 }
 
 TEST_F(PieceSchedulerTest, AFailedHostIsSkippedForAWhile) {
@@ -153,7 +160,7 @@ TEST_F(PieceSchedulerTest, TimeoutsGrowOnAnOverloadedHost) {
   add_pieces(1, {kParent});
   runnable_count_ = 8;
   const Request request = plan_one_request();
-  EXPECT_EQ(request.stall_timeout, 3 * 800ms);
+  EXPECT_EQ(request.stall_timeout, 3 * (200ms + 3 * 600ms));
   deliver_pieces(request, 0);
   EXPECT_EQ(measure_time_until_asked(std::nullopt), 22600ms);
 }

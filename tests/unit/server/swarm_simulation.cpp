@@ -32,8 +32,9 @@ struct Exchange {
   bool is_waiting = false;
   double uplink_weight = 0;
   double downlink_weight = 0;
-  std::vector<size_t> pieces;  // Those that the response still has to send, the next one last.
-  double sent_bytes = 0;       // Of the next piece.
+  std::vector<PieceScheduler::PieceNumber>
+      pieces;             // Those that the response still has to send, the next one last.
+  double sent_bytes = 0;  // Of the next piece.
 };
 using ExchangePointer = std::shared_ptr<Exchange>;
 
@@ -50,6 +51,8 @@ struct Host {
   Link uplink;
   Link downlink;
   std::vector<bool> has_piece;
+  size_t claimed_count = 0;
+  google::protobuf::RepeatedPtrField<wire::proto::Host> stripe_parents;
   std::vector<ExchangePointer> waiting_exchanges;
   absl::flat_hash_set<size_t> connections;
   Clock::time_point start_time;
@@ -135,10 +138,22 @@ class Simulation {
     wire::proto::ClaimRequest request;
     request.mutable_host()->set_address(std::to_string(index));
     request.set_is_bulk(scenario_.is_bulk);
-    for (size_t piece = 0; piece < scenario_.piece_count; ++piece) {
-      request.add_piece_ids(std::to_string(piece));
+    const auto prefix_count =
+        static_cast<size_t>(std::ranges::find(host.has_piece, false) - host.has_piece.begin());
+    for (; host.claimed_count < scenario_.piece_count &&
+           host.claimed_count - prefix_count < scenario_.claim_window;
+         ++host.claimed_count) {
+      request.add_piece_ids(std::to_string(host.claimed_count));
     }
+    if (request.piece_ids().empty()) {
+      return;
+    }
+    for (const PieceScheduler::HostId id : host.scheduler.list_connected_hosts()) {
+      request.add_connected_hosts()->set_address(std::to_string(id));
+    }
+    *request.mutable_stripe_parents() = host.stripe_parents;
     const wire::proto::ClaimResponse response = tracker_->claim_pieces(1, request, now_);
+    host.stripe_parents = response.stripe_parents();
     for (const wire::proto::PieceSources& sources : response.sources()) {
       PieceScheduler::PieceOptions options{.depth = sources.depth(),
                                            .max_node_request_count = kMaxNodeRequestCount,
@@ -165,7 +180,7 @@ class Simulation {
 
   void receive_request(const ExchangePointer& exchange) {
     if (!exchange->request.host) {
-      exchange->pieces = {exchange->request.pieces.front()};
+      exchange->pieces = exchange->request.pieces;
       start_response(exchange);
     } else if (!try_respond(exchange)) {
       exchange->is_waiting = true;
@@ -181,7 +196,7 @@ class Simulation {
   bool try_respond(const ExchangePointer& exchange) {
     const Host& sender = hosts_[*exchange->request.host];
     double total_bytes = 0;
-    for (const size_t piece : exchange->request.pieces) {
+    for (const PieceScheduler::PieceNumber piece : exchange->request.pieces) {
       if (sender.has_piece[piece] && sender.fault != HostFault::withholding &&
           total_bytes < wire::kHostResponseTargetBytes) {
         exchange->pieces.insert(exchange->pieces.begin(), piece);
@@ -245,13 +260,16 @@ class Simulation {
       return;
     }
     if (ends_piece) {
-      const size_t piece = exchange->pieces.back();
+      const PieceScheduler::PieceNumber piece = exchange->pieces.back();
       exchange->pieces.pop_back();
       exchange->sent_bytes = 0;
       if (sender) {
         host.scheduler.record_delivery(piece, now_);
       }
       store_piece(host, piece);
+      if (host.claimed_count < scenario_.piece_count) {
+        schedule(kRoundTripTime, [this, index = exchange->receiver] { claim_pieces(index); });
+      }
     }
     start_step(exchange);
   }

@@ -28,6 +28,8 @@ struct SwarmScenario {
   size_t piece_count = 64;
   uint64_t mean_piece_bytes = 1400 * kKibibyte;
   bool is_bulk = true;
+  // A host claims a piece once it has every piece this far before it, as it does for chunks.
+  size_t claim_window = SIZE_MAX;
   Milliseconds arrival_duration{1000};  // Hosts start at uniformly random times within it.
   double host_bytes_per_second = 125e6;
   double node_bytes_per_second = 1e9;

@@ -43,6 +43,15 @@ TEST(SwarmSimulationTest, EachKindOfFaultCostsABoundedTime) {
   }
 }
 
+TEST(SwarmSimulationTest, ChunksThatAreClaimedAsTheFileAdvancesAreNearlyAsFast) {
+  SwarmScenario scenario{.host_count = 100, .piece_count = 100, .mean_piece_bytes = 2 * kMebibyte};
+  const SwarmOutcome claimed_at_once = simulate_swarm(scenario);
+  scenario.claim_window = 16;
+  const SwarmOutcome outcome = simulate_swarm(scenario);
+  expect_efficient_transfer(outcome, 1.001);
+  EXPECT_LE(outcome.p99_seconds, 1.5 * claimed_at_once.p99_seconds);
+}
+
 TEST(SwarmSimulationTest, ANewTrackerCostsOneMoreCopy) {
   expect_efficient_transfer(simulate_swarm({.host_count = 200, .loses_tracker = true}), 2.001);
 }
