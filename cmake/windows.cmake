@@ -9,8 +9,7 @@ find_package(spdlog REQUIRED)
 find_package(TBB REQUIRED)
 
 # The features that only Linux has, as in scripts/check_portability.py.
-set(weir_excluded_sources "/linux/|^src/(client/(daemon|following|swarm|virtual)|net/server)/")
-string(APPEND weir_excluded_sources "|/call_once.cpp")
+set(weir_excluded_sources "/linux/|^src/client/(following|virtual)/|/call_once.cpp")
 
 set(prefix ${WEIR_TOOLCHAIN_DIRECTORY}/prefix)
 set(conda ${WEIR_TOOLCHAIN_DIRECTORY}/conda/Library)
@@ -50,14 +49,13 @@ find_program(protoc_path protoc REQUIRED)
 add_executable(protobuf::protoc IMPORTED)
 set_target_properties(protobuf::protoc PROPERTIES IMPORTED_LOCATION ${protoc_path})
 
-link_libraries(${conda}/lib/iconv.lib bcrypt ntdll pthread ws2_32)
+link_libraries(${conda}/lib/iconv.lib bcrypt iphlpapi ntdll pthread ws2_32)
 # These are linked as objects. No symbol refers to the manifest, and libstdc++ has call_once's too.
 add_library(weir_runtime OBJECT packaging/windows/manifest.rc src/platform/windows/call_once.cpp)
 target_include_directories(weir_runtime PRIVATE packaging/windows)
 
 # Call it after the programs have been added.
 function(weir_add_windows_targets)
-  target_sources(weir_client PRIVATE src/client/daemon/workspace_registry.cpp)
   set(segment_sources entry_check entry_table paged_array segment_id windows/page_cache)
   list(TRANSFORM segment_sources REPLACE "(.+)" "src/storage/segment/\\1.cpp")
   add_library(weir_storage STATIC ${segment_sources})

@@ -18,22 +18,11 @@ PORTABLE_DIRECTORIES = (
     "util",
     "wire",
 )
-LINUX_FEATURE_DIRECTORIES = (
-    "client/daemon",
-    "client/following",
-    "client/swarm",
-    "client/virtual",
-    "net/server",
-)
+LINUX_FEATURE_DIRECTORIES = ("client/following", "client/virtual")
 # A system without the feature links sources that implement these headers by doing nothing, or by
 # refusing the feature by name.
 FEATURE_INTERFACES = {
-    "client/daemon/daemon_client.h",
-    "client/daemon/workspace_registry.cpp",
-    "client/daemon/workspace_registry.h",
     "client/following/follow_client.h",
-    "client/swarm/settings.h",
-    "client/swarm/swarm.h",
     "client/virtual/file_monitor_hook.h",
     "client/virtual/mount_client.h",
     "client/virtual/open_virtual_tree.h",

@@ -5,7 +5,8 @@
 namespace weir {
 
 struct SystemCapabilities {
-  // Whether continue_in_background() works, and a child inherits the lock of a file.
+  // Whether a process can do the work of a command later: continue_in_background() works, a child
+  // inherits the lock of a file, and the daemon renews pins.
   bool has_background_processes = false;
   // Whether Directory::sync_file_system() covers more than the directory itself.
   bool can_sync_file_system = false;

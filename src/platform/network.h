@@ -1,4 +1,4 @@
-// What an HTTP client needs of the system's sockets beside libcurl.
+// What the client needs of the system's network beside libcurl.
 
 #pragma once
 
@@ -10,6 +10,9 @@ namespace weir {
 // Returns the 4 or 16 bytes of an IPv4 or IPv6 address, in network order, or nullopt for other
 // text.
 std::optional<Bytes> parse_ip_address(const std::string& text);
+
+// The numeric addresses of this machine's interfaces that are up.
+std::vector<std::string> list_own_addresses();
 
 // Watches a TCP socket that a library is connecting, and may close at any time.
 class ConnectingSocket {

@@ -1,6 +1,8 @@
 """The Windows client under Wine: its own suite, and what needs control of a cluster."""
 
+import contextlib
 import hashlib
+import json
 import os
 import re
 import ssl
@@ -11,6 +13,7 @@ from pathlib import Path
 import pytest
 from support.cluster import Cluster
 from support.git import Git
+from support.hosts import Host, get_node_share, make_files
 from support.programs import PROJECT_ROOT, run_command
 from support.secure_cluster import SecureCluster
 from support.workspaces import Origin
@@ -107,6 +110,7 @@ def test_guides_of_a_new_hire_and_an_artist_in_a_mixed_team(wine, secure, tmp_pa
     run_command(["weir", "sync"], cwd=tmp_path / "linux", env=bob_environment)
     assert (tmp_path / "linux/art/hero.psd").read_text() == "new\n"
     assert not (tmp_path / "artist/game/art/hero.psd").stat().st_mode & 0o200
+    run_command(["weir", "fetch"], cwd=tmp_path / "linux", env=bob_environment)
     command = ["weir", "cat", "origin/fix-shadows:src/engine/shadows.cpp"]
     assert run_command(command, cwd=tmp_path / "linux", env=bob_environment).stdout == "new\n"
 
@@ -139,8 +143,43 @@ def test_sync_survives_the_death_of_the_voter_in_the_url(wine, tmp_path):
     assert read_files(tmp_path / "work") == {"file": "2"}
 
 
+class WindowsHost(Host):
+    def __init__(self, wine, origin, name):
+        super().__init__(origin, name)
+        self.wine = wine
+        self.env = {key: wine.to_windows_path(Path(value)) for key, value in self.env.items()}
+
+    def run_weir(self, *arguments):
+        return json.loads(self.wine.run("weir", "--json", *arguments, env=self.env).stdout)
+
+
+def test_hosts_of_both_systems_serve_each_other(wine, tmp_path):
+    with Cluster(tmp_path / "cluster", voters=1) as cluster, contextlib.ExitStack() as stack:
+        origin = Origin(Git(), tmp_path, cluster.get_url(cluster.create_repository()))
+        linux = Host(origin, "linux")
+        first, second = (WindowsHost(wine, origin, name) for name in ("first", "second"))
+        for host in (linux, first, second):
+            stack.callback(host.run_weir, "daemon", "stop")
+
+        origin.commit(make_files(0))
+        assert get_node_share(linux.clone()) == 1
+        assert get_node_share(first.clone("--agent")) < 1
+        linux.run_weir("daemon", "stop")
+        assert get_node_share(second.clone("--agent")) < 1
+        assert first.get_daemon_status()["peer_sent_bytes"] > 0
+
+        files = make_files(1)
+        origin.commit(files)
+        assert get_node_share(first.sync()) == 1
+        for host in (linux, second):
+            assert get_node_share(host.sync()) < 1
+            assert {path: (host.workspace.path / path).read_bytes() for path in files} == files
+        assert first.run_weir("daemon", "stop")["stopped"]
+        assert not first.get_daemon_status()["running"]
+
+
 @pytest.mark.parametrize(
-    "clone_option, sync_option, max_open_count", [("--agent", "--force", 6), ("-q", "-q", 12)]
+    "clone_option, sync_option, max_open_count", [("--agent", "--force", 5), ("-q", "-q", 12)]
 )
 def test_sync_creates_each_file_once_and_starts_no_process_for_it(
     wine, tmp_path, clone_option, sync_option, max_open_count

@@ -2,6 +2,7 @@
 
 import os
 import re
+import shutil
 import subprocess
 import tempfile
 import zipfile
@@ -64,15 +65,20 @@ class Wine:
         self._run_host_command(["wineserver", "--persistent"], self._directory, {}, b"")
         try:
             self.run("wineboot", "--init")
+            # On C:, Wine gives an open file another volume number after a rename.
+            directory = self._directory / "temporary"
+            directory.mkdir()
+            self.run("reg", "add", r"HKCU\Environment", "/v", "TMP", "/d", directory, "/f")
         except BaseException:
             self.__exit__()
             raise
         return self
 
     def __exit__(self, *exception: object) -> None:
-        """Ends every process of this prefix."""
+        """Ends every process of this prefix, and removes its 700 MB."""
         for option in ("--kill", "--wait"):
             self._run_host_command(["wineserver", option], self._directory, {}, b"")
+        shutil.rmtree(self._directory / "prefix")
 
     def to_windows_path(self, path: Path) -> str:
         root = self._directory.parent

@@ -1,15 +1,13 @@
 #include "client/daemon/daemon.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <fcntl.h>
-#include <unistd.h>
 
 #include <algorithm>
-#include <csignal>
 #include <nlohmann/json.hpp>
 
 #include "client/daemon/daemon_client.h"
-#include "platform/linux/system_call.h"
+#include "client/daemon/daemon_process.h"
+#include "platform/process.h"
 #include "platform/stop_signal.h"
 
 namespace weir::client {
@@ -18,7 +16,7 @@ namespace {
 constexpr std::chrono::seconds kIdleTimeout{60};
 
 Bytes format_status(const DaemonServices& services) {
-  nlohmann::json status = {{"pid", ::getpid()}, {"log", get_daemon_log_path()}};
+  nlohmann::json status = {{"pid", get_process_id()}, {"log", get_daemon_log_path()}};
   for (const auto& service : services) {
     service->add_status(status);
   }
@@ -29,16 +27,13 @@ Bytes format_status(const DaemonServices& services) {
 
 void run_daemon(bool detaches, absl::FunctionRef<DaemonServices(LocalServer&)> create_services) {
   create_daemon_directory();
-  const File lock = open_with_flags(get_daemon_directory(), O_RDONLY | O_DIRECTORY);
+  const File lock = File::open(get_daemon_directory(), OpenMode::directory_lock);
   if (!lock.try_lock()) {
     return;
   }
   LocalServer server(get_daemon_socket_path());
-  if (detaches && ::daemon(/*nochdir=*/0, /*noclose=*/1) != 0) {
-    throw_system_error("detach", "the daemon");
-  }
+  prepare_daemon_process(detaches);
   catch_stop_signals();
-  std::signal(SIGPIPE, SIG_IGN);
   const DaemonServices services = create_services(server);
   server.add_handler(std::string(kDaemonStatusMethod),
                      [&](ByteView, const std::stop_token&) { return format_status(services); });

@@ -1,4 +1,4 @@
-// Calls between the processes of one user, over a Unix socket. Each call has its own connection.
+// Calls between the processes of one user, over a LocalStream. Each call has its own connection.
 
 #pragma once
 
@@ -8,6 +8,7 @@
 #include <mutex>
 #include <thread>
 
+#include "client/daemon/local_stream.h"
 #include "platform/file.h"
 #include "util/error.h"
 
@@ -37,10 +38,10 @@ class LocalServer {
 
  private:
   void accept_calls(const std::stop_token& stop_token);
-  void serve_call(const FileDescriptor& connection, const std::stop_token& stop_token) const;
+  void serve_call(const LocalStream& connection, const std::stop_token& stop_token) const;
 
   const Path socket_path_;
-  FileDescriptor listener_;
+  std::optional<LocalListener> listener_;
   std::map<std::string, Handler, std::less<>> handlers_;
 
   mutable std::mutex mutex_;

@@ -12,6 +12,7 @@
 #include "client/store/promisor_objects.h"
 #include "git/commit.h"
 #include "git/hasher.h"
+#include "platform/capabilities.h"
 #include "util/schema.h"
 #include "util/text.h"
 #include "wire/promised_objects.h"
@@ -422,7 +423,7 @@ void renew_pins_if_due(LocalRepository& repository, ObjectFetcher& fetcher,
   try {
     const PinOutcome outcome = renew_and_record_pins(repository, fetcher, retention);
     // Without pins nothing can expire for one retention period, so only they justify a daemon.
-    if (!outcome.pinned.ids.empty()) {
+    if (!outcome.pinned.ids.empty() && get_system_capabilities().has_background_processes) {
       const std::vector<std::string> origins =
           list_token_origins(repository.get_directory(), repository.get_config());
       call_daemon(kRenewPinsMethod, encode_workspace_request(work_tree, origins));

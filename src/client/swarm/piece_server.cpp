@@ -11,6 +11,7 @@
 #include "net/certificate_authority.h"
 #include "net/server/http_server.h"
 #include "platform/age_timer.h"
+#include "platform/network.h"
 #include "platform/threads.h"
 #include "util/schema.h"
 #include "util/text.h"

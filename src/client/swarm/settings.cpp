@@ -1,14 +1,11 @@
 #include "client/swarm/settings.h"
 
 #include <absl/strings/str_split.h>
-#include <ifaddrs.h>
-#include <net/if.h>
-#include <netdb.h>
 
 #include <algorithm>
 
 #include "client/host_store/host_store.h"
-#include "util/c_pointer.h"
+#include "platform/network.h"
 #include "util/error.h"
 #include "util/text.h"
 
@@ -26,22 +23,6 @@ net::IpNetwork parse_peer_network(const std::string& text) {
 }
 
 }  // namespace
-
-std::vector<std::string> list_own_addresses() {
-  ifaddrs* first = nullptr;
-  ::getifaddrs(&first);
-  const CPointer<ifaddrs, ::freeifaddrs> owner(first);
-  std::vector<std::string> addresses;
-  for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next) {
-    std::array<char, NI_MAXHOST> text = {};
-    if (entry->ifa_addr != nullptr && (entry->ifa_flags & IFF_UP) != 0 &&
-        ::getnameinfo(entry->ifa_addr, sizeof(sockaddr_in6), text.data(), text.size(), nullptr, 0,
-                      NI_NUMERICHOST) == 0) {
-      addresses.emplace_back(text.data());
-    }
-  }
-  return addresses;
-}
 
 bool Site::contains(const std::string& address) const {
   const std::optional<net::IpAddress> parsed = net::IpAddress::try_parse(address);

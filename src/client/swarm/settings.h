@@ -27,9 +27,6 @@ struct SitePosition {
   bool operator==(const SitePosition&) const = default;
 };
 
-// The numeric addresses of this machine's interfaces that are up.
-std::vector<std::string> list_own_addresses();
-
 struct SwarmSettings {
   bool allows_peers = true;
   std::vector<Site> sites;  // Unless it is empty, it replaces the cluster's sites.

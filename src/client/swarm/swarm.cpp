@@ -2,6 +2,7 @@
 
 #include "client/sources/site_file.h"
 #include "client/swarm/piece_transfer.h"
+#include "platform/file_system.h"
 
 namespace weir::client {
 namespace {
@@ -75,8 +76,7 @@ class Swarm final : public PieceSource {
       if (error.get_code() != ErrorCode::corruption) {
         throw;
       }
-      std::error_code ignored;
-      std::filesystem::remove(*path, ignored);
+      try_remove_file(*path);
       return false;
     }
   }

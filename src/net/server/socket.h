@@ -71,9 +71,14 @@ class Socket {
   int get_descriptor() const { return descriptor_.get(); }
 
  private:
+  enum class Readiness : uint8_t { input, output };
+
+  static std::optional<IpAddress> find_peer_address(const FileDescriptor& socket);
+  static std::chrono::microseconds read_round_trip_time(const FileDescriptor& socket);
+  std::optional<size_t> try_read_plain(MutableByteView buffer) const;
   void record_sent_bytes(size_t byte_count);
   // Returns false after `timeout`.
-  bool poll_for(short events, Milliseconds timeout) const;
+  bool poll_for(Readiness readiness, Milliseconds timeout) const;
   // Waits for `is_done`, which gets a timeout, as long as the link is what delays the response.
   // Returns false once the client is, or at `deadline`.
   bool wait_for_link(absl::FunctionRef<bool(Milliseconds)> is_done, Deadline deadline) const;
@@ -85,7 +90,7 @@ class Socket {
   // Repeats a TLS call until it succeeds, and returns its SSL_ERROR_ value: NONE, ZERO_RETURN if
   // the client has closed the connection, or WANT_READ.
   int complete_tls_call(absl::FunctionRef<int()> call, Deadline deadline);
-  void wait_until_ready(short events, Deadline deadline);
+  void wait_until_ready(Readiness readiness, Deadline deadline);
 
   FileDescriptor descriptor_;
   const std::optional<IpAddress> peer_address_;
@@ -94,6 +99,7 @@ class Socket {
   TrafficCounters& counters_;
   std::atomic<uint64_t> traffic_bytes_ = 0;  // Read and written.
   StallTimer stall_timer_;
+  [[maybe_unused]] std::atomic<bool> is_shut_down_ = false;  // On Windows.
 };
 
 }  // namespace weir::net

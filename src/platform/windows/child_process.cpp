@@ -10,6 +10,7 @@
 #include "platform/environment.h"
 #include "platform/file_names.h"
 #include "platform/process_channel.h"
+#include "platform/windows/detached_process.h"
 #include "platform/windows/file_locks.h"
 #include "platform/windows/system_call.h"
 
@@ -101,9 +102,7 @@ double to_seconds(FILETIME time) {
          kTicksPerSecond;
 }
 
-}  // namespace
-
-ChildProcess::ChildProcess(const ProcessOptions& options) {
+FileDescriptor create_process(const ProcessOptions& options, bool is_detached) {
   const std::string& name = options.arguments.front();
   const std::optional<Path> program = find_program(name, options.directory);
   ::SetLastError(ERROR_FILE_NOT_FOUND);
@@ -143,13 +142,28 @@ ChildProcess::ChildProcess(const ProcessOptions& options) {
   const DWORD flags = CREATE_UNICODE_ENVIRONMENT | EXTENDED_STARTUPINFO_PRESENT |
                       (options.is_group_leader ? CREATE_NEW_PROCESS_GROUP : 0);
   PROCESS_INFORMATION process{};
-  check_call(
-      ::CreateProcessW(application.c_str(), command_line.data(), nullptr, nullptr, TRUE, flags,
-                       environment.data(), directory.c_str(), &startup.StartupInfo, &process),
-      "run", name);
+  const auto try_create = [&](DWORD added_flags) {
+    return ::CreateProcessW(application.c_str(), command_line.data(), nullptr, nullptr, TRUE,
+                            flags | added_flags, environment.data(), directory.c_str(),
+                            &startup.StartupInfo, &process);
+  };
+  check_call(is_detached ? try_create(DETACHED_PROCESS | CREATE_BREAKAWAY_FROM_JOB) ||
+                               try_create(DETACHED_PROCESS)
+                         : try_create(0),
+             "run", name);
   ::CloseHandle(process.hThread);
-  handle_ = adopt_handle(process.hProcess);
-  pid_ = static_cast<ProcessId>(process.dwProcessId);
+  return adopt_handle(process.hProcess);
+}
+
+}  // namespace
+
+FileDescriptor start_detached_process(const ProcessOptions& options) {
+  return create_process(options, /*is_detached=*/true);
+}
+
+ChildProcess::ChildProcess(const ProcessOptions& options)
+    : handle_(create_process(options, /*is_detached=*/false)) {
+  pid_ = static_cast<ProcessId>(::GetProcessId(to_handle(handle_.get())));
 }
 
 ChildProcess::~ChildProcess() {

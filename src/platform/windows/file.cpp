@@ -6,6 +6,7 @@
 #include "platform/random.h"
 #include "platform/windows/entry.h"
 #include "platform/windows/handle_state.h"
+#include "platform/windows/sockets.h"
 
 namespace weir {
 namespace {
@@ -116,8 +117,11 @@ bool try_publish(const Path& source, const Path& destination, bool replaces) {
 FileDescriptor::~FileDescriptor() {
   if (is_open()) {
     const DWORD code = ::GetLastError();
-    erase_handle_state(descriptor_);
-    ::CloseHandle(to_handle(descriptor_));
+    if (erase_handle_state(descriptor_)) {
+      ::closesocket(to_socket(*this));
+    } else {
+      ::CloseHandle(to_handle(descriptor_));
+    }
     ::SetLastError(code);
   }
 }

@@ -23,10 +23,16 @@ HandleState& get_handle_state(const File& file) {
   return get_table().states[file.get_descriptor()];
 }
 
-void erase_handle_state(int descriptor) {
+void mark_as_socket(int descriptor) {
+  const std::scoped_lock lock(get_table().mutex);
+  get_table().states[descriptor].is_socket = true;
+}
+
+bool erase_handle_state(int descriptor) {
   std::unique_lock lock(get_table().mutex);
   const auto node = get_table().states.extract(descriptor);
   lock.unlock();  // The state's own descriptors call this function.
+  return node && node.mapped().is_socket;
 }
 
 void set_directory_lock(const File& directory, DirectoryLock lock) {

@@ -22,12 +22,16 @@ struct HandleState {
   std::mutex mutex;
   std::set<uint64_t> locked_keys;
   std::map<std::string, FileDescriptor> value_sections;  // By name.
-  DirectoryLock directory_lock;                          // Only the functions below use it.
+  // Only the functions below use these two.
+  DirectoryLock directory_lock;
+  bool is_socket = false;
 };
 
 // Creates the state at the first call. It is valid until the descriptor is closed. Thread-safe.
 HandleState& get_handle_state(const File& file);
-void erase_handle_state(int descriptor);
+void mark_as_socket(int descriptor);
+// Returns whether the descriptor is a socket.
+bool erase_handle_state(int descriptor);
 
 // Releases the previous lock of `directory`.
 void set_directory_lock(const File& directory, DirectoryLock lock);

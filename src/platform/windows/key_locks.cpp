@@ -13,6 +13,7 @@ namespace {
 
 constexpr uint64_t kKeyCount = uint64_t{1} << 62;
 constexpr uint64_t kSlotsPerTable = uint64_t{1} << 30;
+constexpr int kMaxLockAttemptCount = 100;
 
 bool try_lock_byte(const File& file, uint64_t offset, DWORD flags) {
   OVERLAPPED position{};
@@ -48,8 +49,15 @@ bool try_lock_key(const File& file, uint64_t key) {
   HandleState& state = get_handle_state(file);
   const std::scoped_lock lock(state.mutex);
   key %= kKeyCount;
-  if (!state.locked_keys.contains(key) && !try_lock_byte(file, key, LOCKFILE_EXCLUSIVE_LOCK)) {
-    return false;
+  // The brief shared lock of is_key_locked() is no owner.
+  for (int attempt = 1;
+       !state.locked_keys.contains(key) && !try_lock_byte(file, key, LOCKFILE_EXCLUSIVE_LOCK);
+       ++attempt) {
+    if (attempt == kMaxLockAttemptCount || !try_lock_byte(file, key, 0)) {
+      return false;
+    }
+    unlock_byte(file, key);
+    ::SwitchToThread();
   }
   state.locked_keys.insert(key);
   return true;

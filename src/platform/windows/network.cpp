@@ -1,6 +1,13 @@
 #include "platform/network.h"
 
 #include <ws2tcpip.h>
+// It needs the header above.
+#include <iphlpapi.h>
+
+#include <array>
+
+#include "platform/windows/handle_state.h"
+#include "platform/windows/sockets.h"
 
 namespace weir {
 namespace {
@@ -26,6 +33,57 @@ std::optional<Bytes> parse_ip_address(const std::string& text) {
   return ::inet_pton(is_ipv6 ? AF_INET6 : AF_INET, text.c_str(), bytes.data()) == 1
              ? std::optional(bytes)
              : std::nullopt;
+}
+
+std::vector<std::string> list_own_addresses() {
+  constexpr ULONG kFlags =
+      GAA_FLAG_SKIP_ANYCAST | GAA_FLAG_SKIP_MULTICAST | GAA_FLAG_SKIP_DNS_SERVER;
+  std::vector<IP_ADAPTER_ADDRESSES> buffer;
+  ULONG size_bytes = 16 * kKibibyte;
+  ULONG result = ERROR_BUFFER_OVERFLOW;
+  while (result == ERROR_BUFFER_OVERFLOW) {
+    buffer.resize(size_bytes / sizeof(IP_ADAPTER_ADDRESSES) + 1);
+    result = ::GetAdaptersAddresses(AF_UNSPEC, kFlags, nullptr, buffer.data(), &size_bytes);
+  }
+  std::vector<std::string> addresses;
+  for (const auto* adapter = result == ERROR_SUCCESS ? buffer.data() : nullptr; adapter != nullptr;
+       adapter = adapter->Next) {
+    for (const auto* entry = adapter->FirstUnicastAddress;
+         entry != nullptr && adapter->OperStatus == IfOperStatusUp; entry = entry->Next) {
+      addresses.push_back(
+          format_address(entry->Address.lpSockaddr, entry->Address.iSockaddrLength));
+    }
+  }
+  return addresses;
+}
+
+void start_winsock() {
+  [[maybe_unused]] static const int result = [] {
+    WSADATA data{};
+    return ::WSAStartup(MAKEWORD(2, 2), &data);
+  }();
+}
+
+FileDescriptor adopt_socket(SOCKET socket) {
+  FileDescriptor descriptor(static_cast<int>(socket));
+  if (descriptor.is_open()) {
+    mark_as_socket(descriptor.get());
+  }
+  return descriptor;
+}
+
+bool wait_for_socket(const FileDescriptor& socket, bool is_for_output, Milliseconds timeout) {
+  fd_set sockets{.fd_count = 1, .fd_array = {to_socket(socket)}};
+  const timeval limit{.tv_usec = static_cast<long>(std::chrono::microseconds(timeout).count())};
+  return ::select(0, is_for_output ? nullptr : &sockets, is_for_output ? &sockets : nullptr,
+                  nullptr, &limit) != 0;
+}
+
+std::string format_address(const sockaddr* address, int size_bytes) {
+  start_winsock();
+  std::array<char, NI_MAXHOST> text{};
+  ::getnameinfo(address, size_bytes, text.data(), text.size(), nullptr, 0, NI_NUMERICHOST);
+  return text.data();
 }
 
 ConnectingSocket::ConnectingSocket(uintptr_t socket) : socket_(socket) {}

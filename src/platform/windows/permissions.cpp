@@ -30,17 +30,6 @@ std::string format_sid(PSID sid) {
   return text;
 }
 
-std::string read_user_sid() {
-  HANDLE handle = nullptr;
-  ::OpenProcessToken(::GetCurrentProcess(), TOKEN_QUERY, &handle);
-  const FileDescriptor token = adopt_handle(handle);
-  alignas(TOKEN_USER) char buffer[sizeof(TOKEN_USER) + SECURITY_MAX_SID_SIZE];
-  DWORD size = 0;
-  check_call(::GetTokenInformation(handle, TokenUser, buffer, sizeof(buffer), &size), "read",
-             "the token of the process");
-  return format_sid(reinterpret_cast<TOKEN_USER*>(buffer)->User.Sid);
-}
-
 std::optional<std::string> read_owner_sid(const Path& path) {
   alignas(SECURITY_DESCRIPTOR) char buffer[kKibibyte];
   DWORD size = 0;
@@ -117,8 +106,23 @@ bool ensure_private_directory(const Path& path, std::string_view description) {
          (owner == get_user_id() || owner == kAdministratorsSid);
 }
 
+std::optional<std::string> find_process_user(DWORD process_id) {
+  const FileDescriptor process =
+      adopt_handle(::OpenProcess(PROCESS_QUERY_LIMITED_INFORMATION, FALSE, process_id));
+  HANDLE handle = nullptr;
+  if (!process.is_open() || !::OpenProcessToken(to_handle(process.get()), TOKEN_QUERY, &handle)) {
+    return std::nullopt;
+  }
+  const FileDescriptor token = adopt_handle(handle);
+  alignas(TOKEN_USER) char buffer[sizeof(TOKEN_USER) + SECURITY_MAX_SID_SIZE];
+  DWORD size = 0;
+  return ::GetTokenInformation(handle, TokenUser, buffer, sizeof(buffer), &size)
+             ? std::optional(format_sid(reinterpret_cast<TOKEN_USER*>(buffer)->User.Sid))
+             : std::nullopt;
+}
+
 std::string get_user_id() {
-  static const std::string sid = read_user_sid();
+  static const std::string sid = find_process_user(::GetCurrentProcessId()).value();
   return sid;
 }
 

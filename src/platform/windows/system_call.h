@@ -63,6 +63,9 @@ std::optional<FileStatus> try_get_handle_status(HANDLE handle);
 FileTime to_file_time(int64_t ticks);
 int64_t to_ticks(FileTime time);
 
+// As get_user_id(). Returns nullopt if the process has ended or may not be inspected.
+std::optional<std::string> find_process_user(DWORD process_id);
+
 // Text that identifies the open entry on this machine, for the names of kernel objects.
 std::string format_file_id(const File& file);
 

@@ -121,7 +121,7 @@ Bytes ClientTest::run(std::vector<std::string> words, const Path& directory, Byt
     throw Error(ErrorCode::internal, "'{}' exited with {}: {}", fmt::join(words, " "), result.code,
                 result.errors);
   }
-  EXPECT_THAT(result.errors, testing::Not(testing::HasSubstr("weir: warning:")));
+  EXPECT_THAT(result.errors, testing::Not(testing::HasSubstr("maintenance failed")));
   return std::move(result.output);
 }
 

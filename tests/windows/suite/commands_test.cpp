@@ -135,7 +135,6 @@ TEST_F(ClientTest, AbsentFeaturesAreRefusedByName) {
                 testing::AllOf(HasSubstr(name), HasSubstr("not available on Windows")));
     EXPECT_FALSE(exists(workspace_));
   }
-  EXPECT_THAT(try_run({"weir", "daemon", "status"}, root_).errors, HasSubstr("on Windows"));
 }
 
 }  // namespace

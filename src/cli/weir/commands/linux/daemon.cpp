@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/weir/commands.h"
+#include "cli/weir/daemon_services.h"
 #include "client/auth/git_authenticator.h"
 #include "client/auth/git_credential.h"
 #include "client/daemon/daemon_client.h"
@@ -39,16 +40,6 @@ constexpr std::chrono::seconds kNextWorkspaceDelay{5};
 // A command that runs for this long after the last one has started is killed.
 constexpr std::chrono::minutes kWorkspaceCommandTimeout{10};
 constexpr Milliseconds kExitPollInterval{10};
-
-client::DaemonServices create_services(client::LocalServer& server) {
-  client::DaemonServices services;
-  auto pins = std::make_unique<client::PinRenewalService>(server);
-  services.push_back(std::make_unique<client::MountService>(server, *pins));
-  services.push_back(std::move(pins));
-  services.push_back(std::make_unique<client::FollowService>(server));
-  services.push_back(client::create_piece_server(server));
-  return services;
-}
 
 // The daemon reads standard output to its end.
 void send_report(std::string_view report) {
@@ -216,45 +207,23 @@ void add_follow_command(CLI::App& command) {
   });
 }
 
-void print_status(Console& console) {
-  const std::optional<Bytes> response = client::call_daemon_if_running(client::kDaemonStatusMethod);
-  if (!response) {
-    console.print_result({{"running", false}, {"pid", nullptr}}, "The daemon is not running.");
-    return;
-  }
-  nlohmann::json status = nlohmann::json::parse(*response);
-  std::string text = "The daemon is running.";
-  for (const auto& [name, value] : status.items()) {
-    for (const nlohmann::json& item : value.is_array() ? value : nlohmann::json::array({value})) {
-      text += fmt::format("\n  {}: {}", name,
-                          escape_text(item.is_string() ? item.get<std::string>() : item.dump()));
-    }
-  }
-  status["running"] = true;
-  console.print_result(status, text);
-}
-
 }  // namespace
 
-void add_daemon_command(CLI::App& app, Console& console) {
-  CLI::App* command = app.add_subcommand("daemon", "Inspect or stop your background process");
-  command->require_subcommand(1);
-  command->add_subcommand("status", "Print its process id and its work")->callback([&console] {
-    print_status(console);
-  });
-  command->add_subcommand("stop", "End it")->callback([&console] {
-    const bool was_running = client::stop_daemon();
-    console.print_result({{"stopped", was_running}},
-                         was_running ? "Stopped the daemon." : "The daemon is not running.");
-  });
-  CLI::App* run = command->add_subcommand("run", "Run it in the foreground, as a service does");
-  const CLI::Option* detach =
-      run->add_flag("--detach")->description("Go to the background once it listens");
-  run->callback([detach] { client::run_daemon(detach->count() > 0, create_services); });
-  add_maintenance_commands(*command, console);
-  add_serve_mount_command(*command);
-  add_follow_command(*command);
-  command->footer(kExamples);
+client::DaemonServices create_daemon_services(client::LocalServer& server) {
+  client::DaemonServices services;
+  auto pins = std::make_unique<client::PinRenewalService>(server);
+  services.push_back(std::make_unique<client::MountService>(server, *pins));
+  services.push_back(std::move(pins));
+  services.push_back(std::make_unique<client::FollowService>(server));
+  services.push_back(client::create_piece_server(server));
+  return services;
+}
+
+void add_daemon_subcommands(CLI::App& command, Console& console) {
+  add_maintenance_commands(command, console);
+  add_serve_mount_command(command);
+  add_follow_command(command);
+  command.footer(kExamples);
 }
 
 }  // namespace weir::cli

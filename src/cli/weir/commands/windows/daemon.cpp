@@ -1,10 +1,16 @@
-#include "cli/weir/commands.h"
+#include "cli/weir/daemon_services.h"
+#include "client/swarm/piece_server.h"
 
 namespace weir::cli {
 
-void add_daemon_command(CLI::App& app, Console& /*console*/) {
-  app.add_subcommand("daemon")->group("")->fallthrough(false)->allow_extras()->callback(
-      [] { throw Error(ErrorCode::invalid_input, "the daemon is not available on Windows"); });
+client::DaemonServices create_daemon_services(client::LocalServer& server) {
+  client::DaemonServices services;
+  services.push_back(client::create_piece_server(server));
+  return services;
+}
+
+void add_daemon_subcommands(CLI::App& command, Console& /*console*/) {
+  command.footer("It serves downloads to other hosts. Commands start it, and it ends when idle.");
 }
 
 }  // namespace weir::cli
