@@ -87,6 +87,7 @@ later one supersedes says so at its top.
 - [Waiting for the disk](file-flush.md)
 - [The build agent's workspace](agent-workspace.md)
 - [The platform layer](platform.md)
+- [The Windows client](windows-client.md)
 - [Not waiting for the disk](no-flush.md)
 - [File times](file-times.md)
 - [The index of two million files](index-file.md)

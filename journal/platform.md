@@ -31,6 +31,5 @@ The counts of `openat`, `fcntl`, `pread64` and `pwrite64` are equal. A cache's h
   A merge driver that applied the renames to both sides of each merge left one conflict in its own rebases.
 - `Path` converts implicitly in both directions, so that `exists(path)` still compiles. The price is that `entry.path() == path` is ambiguous. About ten expressions needed a cast.
 
-## Not portable yet
-Lint cannot see these: hooks run through `--to-stdin=/dev/stdin` and a shell alias, and `client/swarm` and `net/server` are Linux-only as a whole. Nothing checks names for Windows before a write,
-or probes whether a file can be replaced. No file has been compiled for Windows.
+## What lint missed
+Lint could not see hooks that read `/dev/stdin`, or names that Windows interprets. [The Windows client](windows-client.md) resolved those.

@@ -85,13 +85,13 @@ def test_guides_of_a_new_hire_and_an_artist_in_a_mixed_team(wine, secure, tmp_pa
 
     # The shell of Linux stands in for Git Bash. Signing in needs a browser, so a token is stored.
     (tmp_path / "weir-ca.pem").write_text(Path(secure.ca_file).read_text())
-    script = f"""
+    prelude = f"""
         HOME={tmp_path} EDITOR=edit TOKEN={secure.create_token("--write", "game")}
         git() {{ wine git "$@"; }}
         weir() {{ [ "$1" = login ] || wine weir "$@"; }}
         edit() {{ echo new >"$1"; }}
     """
-    script += read_guide(
+    script = prelude + read_guide(
         "first-day.md",
         "1. Store your token",
         "2. Clone your team's part",
@@ -113,6 +113,15 @@ def test_guides_of_a_new_hire_and_an_artist_in_a_mixed_team(wine, secure, tmp_pa
     run_command(["weir", "fetch"], cwd=tmp_path / "linux", env=bob_environment)
     command = ["weir", "cat", "origin/fix-shadows:src/engine/shadows.cpp"]
     assert run_command(command, cwd=tmp_path / "linux", env=bob_environment).stdout == "new\n"
+
+    script = prelude + "weir edit art/hero.psd; echo draft >art/hero.psd\n"
+    script += read_guide("artists.md", "Give up an edit") + "grep -x new art/hero.psd\n"
+    script += read_guide("artists.md", "Get a reverted edit back") + "grep -x draft art/hero.psd\n"
+    script += read_guide("artists.md", "Give up an edit", "Undo a submit").replace("COMMIT", "HEAD")
+    script += "weir log art/hero.psd; weir blame art/hero.psd\n"
+    result = wine.run_script(script, cwd=tmp_path / "artist/game", env=environment)
+    assert "Repaint the hero" in result.stdout
+    assert (tmp_path / "artist/game/art/hero.psd").read_text() == "old\n"
 
 
 def test_trusts_only_the_certificate_store(wine, secure, tmp_path):
