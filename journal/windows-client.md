@@ -35,7 +35,10 @@ One run each, on an overloaded machine. Most of the rest is the start of process
 ## Counts
 From Wine's trace of `NtCreateFile` and `CreateProcessInternalW`, for a sync that changes every file. `WEIR_COUNTED_FILES` sets the number of files in that test.
 
-COUNTS
+| Sync of 1,000 files | Handles for each file | Creations for each file | Processes |
+|---|---|---|---|
+| Forced, in an agent's workspace | 4 | 1 | 4 |
+| Unforced, which protects concurrent saves | 10 | 1 | 4 |
 
 So the aim of one open for each file is missed. Windows has no status, rename or removal without a handle, and only one handle of each file transfers data.
 The next steps are `NtQueryInformationByName`, and renaming and removing through the handle of the `WriteGuard`. They need a real NTFS to be judged.
@@ -49,5 +52,5 @@ Wine reports the write time as the creation time, so only a run on Windows can t
 - A failed clone kept its `.git`: without POSIX semantics, the removed staging directory keeps its name while its lock is open.
 - Git failed with "Unable to read current working directory" on a tmpfs. It works where that file system has its own drive letter.
 - One `CreateProcessW` of several thousand failed with "Internal error". Debian's Wine has no preloader, so the guess is a collision of random addresses. The tests turn those off.
-- On Wine's `C:`, a file that is renamed while it is open no longer equals the file at its new name, in 300 of 300 runs. On another drive it does, in 300 of 300. The tests' temporary files are there.
+- Wine finds a file's volume by the name under which it was opened, so after a rename `is_file_at` was false, in 300 of 300 runs. The first guess, that only `C:` has this, was wrong. The tests use a drive whose volume number is 0 for every file.
 - MinGW lays out bit fields as Microsoft does, which changed the size of `storage::Entry`. Its `static_assert` found that.

@@ -38,10 +38,7 @@ class Wine:
             content.extractall(directory)
         self.package_directory = directory / archive.stem
         self._directory = directory
-        (directory / "prefix/drive_c").mkdir(parents=True)
-        (directory / "prefix/dosdevices").mkdir()
-        for drive, target in {"c:": "../drive_c", "t:": "../../..", "z:": "/"}.items():
-            (directory / "prefix/dosdevices" / drive).symlink_to(target)
+        (directory / "prefix").mkdir()
         search_path = [
             self.package_directory / "bin",
             find_toolchain() / "git/mingw64/bin",
@@ -65,7 +62,9 @@ class Wine:
         self._run_host_command(["wineserver", "--persistent"], self._directory, {}, b"")
         try:
             self.run("wineboot", "--init")
-            # On C:, Wine gives an open file another volume number after a rename.
+            # Wine reports the volume number 0 for a file that was renamed while it was open. A
+            # drive that is added after the start has that number for all files.
+            (self._directory / "prefix/dosdevices/t:").symlink_to(self._directory.parent)
             directory = self._directory / "temporary"
             directory.mkdir()
             self.run("reg", "add", r"HKCU\Environment", "/v", "TMP", "/d", directory, "/f")
