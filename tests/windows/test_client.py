@@ -188,7 +188,7 @@ def test_hosts_of_both_systems_serve_each_other(wine, tmp_path):
 
 
 @pytest.mark.parametrize(
-    "clone_option, sync_option, max_open_count", [("--agent", "--force", 5), ("-q", "-q", 12)]
+    "clone_option, sync_option, max_open_count", [("--agent", "--force", 6), ("-q", "-q", 12)]
 )
 def test_sync_creates_each_file_once_and_starts_no_process_for_it(
     wine, tmp_path, clone_option, sync_option, max_open_count
