@@ -32,7 +32,11 @@ Old trees stay while the workspace has a commit or tree that was made there. Git
 | A large file's chunks are not stored as pieces unless another workspace uses the host store | 2 GiB: 5.4, 5.5, 5.9 CPU-s; 4.3 GB written | 4.0, 4.5, 4.3 CPU-s; 2.15 GB |
 | The replaced file's pages are dropped as the new file grows | The row above; `files` 0.76 to 0.90 s | 4.2, 3.9, 4.1 CPU-s; 0.56 to 0.73 s. It should matter more where both files do not fit into memory, which was not measured |
 | Uncached bases are read during the download, while a core is idle | Through a relay of 50 MB/s, with an idle load reported: 4.04, 4.56, 4.02 s; 2.8, 2.7, 3.2 CPU-s | 3.40, 3.48, 3.47 s; 3.1, 3.2, 3.4 CPU-s. A cached tree is unchanged |
+| The download's freed buffers are returned before the pass | The whole preset `art`: 286 to 295 MB resident; 392 MB with 16 cores reported | 215 MB; about 265 MB, sampled every 80 ms |
 
+The whole preset `art` (3.0 GB of files, 1.5 GB received) then took 6.5 CPU-seconds and wrote 3.4 GB. A 4 GB file and a 12 GB merge were not run, for lack of disk space. The 2 GiB file is resident with 103 MB.
+
+On two real VMs with 15 agents each, one storm took 45 s and 5.65 CPU-seconds for each agent, against the floor's 38.5 s and 4.49. That build had the first five rows, and [the hosts' new transfer](swarm.md).
 The first two rows matter more than these numbers show where memory is short. In a profile of a real VM with 15 agents, the inodes were evicted between the scan, the inspection and the pass, so each of the three loaded them from the disk:
 the scan took 0.13 to 0.16 CPU-seconds, and the second open and close 0.25.
 

@@ -4,6 +4,7 @@
 
 #include "client/fetch/workers.h"
 #include "platform/mapped_pages.h"
+#include "platform/memory_limit.h"
 
 namespace weir::client {
 namespace {
@@ -153,6 +154,7 @@ void BlobTransfer::unstage_blobs_without_base() {
 void BlobTransfer::finish_staging() {
   is_staging_ = false;
   large_blobs_.release_buffers();
+  release_free_memory();  // The buffers of the download threads.
   deliver_staged_blobs();
 }
 

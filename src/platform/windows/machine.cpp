@@ -33,6 +33,9 @@ uint64_t read_memory_limit_bytes() {
   return status.ullTotalPhys;
 }
 
+// The heap returns a large block to the system when it is freed.
+void release_free_memory() {}
+
 // It counts the time of sleep and hibernation.
 Milliseconds get_boot_time() {
   return Milliseconds(::GetTickCount64());
