@@ -32,6 +32,7 @@ Old trees stay while the workspace has a commit or tree that was made there. Git
 | A large file's chunks are not stored as pieces unless another workspace uses the host store | 2 GiB: 5.4, 5.5, 5.9 CPU-s; 4.3 GB written | 4.0, 4.5, 4.3 CPU-s; 2.15 GB |
 | The replaced file's pages are dropped as the new file grows | The row above; `files` 0.76 to 0.90 s | 4.2, 3.9, 4.1 CPU-s; 0.56 to 0.73 s. It should matter more where both files do not fit into memory, which was not measured |
 | Uncached bases are read during the download, while a core is idle | Through a relay of 50 MB/s, with an idle load reported: 4.04, 4.56, 4.02 s; 2.8, 2.7, 3.2 CPU-s | 3.40, 3.48, 3.47 s; 3.1, 3.2, 3.4 CPU-s. A cached tree is unchanged |
+| Large files get their names, and the old ones are removed, beside the pass | Art: `files` 0.44, 0.40, 0.40, 0.43 s | 0.38, 0.36, 0.39, 0.36 s |
 | The download's freed buffers are returned before the pass | The whole preset `art`: 286 to 295 MB resident; 392 MB with 16 cores reported | 215 MB; about 265 MB, sampled every 80 ms |
 
 The whole preset `art` (3.0 GB of files, 1.5 GB received) then took 6.5 CPU-seconds and wrote 3.4 GB. A 4 GB file and a 12 GB merge were not run, for lack of disk space. The 2 GiB file is resident with 103 MB.

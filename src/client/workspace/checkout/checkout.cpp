@@ -381,7 +381,7 @@ class Checkout {
     FileWriter writer(context, plan_, progress_, initial_dirty_bytes_, flush_mode_);
     if (blob_flow_ == BlobFlow::staged) {
       blobs_.release_pieces(old_index_);
-      blobs_.write_staged_files(writer);
+      writer.link_large_files_during([&] { blobs_.write_staged_files(writer); });
     }
     if (blob_flow_ == BlobFlow::streamed) {
       blobs_.stream_files(plan_.changes, writer, keeps_blobs_);

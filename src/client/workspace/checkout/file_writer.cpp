@@ -164,6 +164,26 @@ const Directory* FileWriter::enter_directory(ThreadState& state, const FileChang
   return state.directory ? &*state.directory : nullptr;
 }
 
+void FileWriter::link_large_files_during(absl::FunctionRef<void()> write_blobs) {
+  std::vector<FileChange*> large_changes;
+  for (FileChange& change : plan_.changes) {
+    if (change.new_file && !change.is_converted && !change.is_filtered && !change.is_finished) {
+      large_changes.push_back(&change);
+    }
+  }
+  const auto link_files = [&] {
+    for (FileChange* change : large_changes) {
+      if (const auto directory = create_directory(get_parent_prefix(change->get_path()))) {
+        write_change(*directory, *change, /*resembles_old_file=*/false);
+      }
+      change->is_finished = true;
+    }
+  };
+  const size_t task_count = large_changes.empty() ? 1 : 2;
+  run_on_threads(task_count, task_count,
+                 [&](size_t task) { task == 0 ? write_blobs() : link_files(); });
+}
+
 void FileWriter::finish() {
   const auto is_pending = [](const FileChange& change) {
     return !change.is_removal() && !change.is_finished;

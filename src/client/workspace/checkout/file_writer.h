@@ -44,6 +44,10 @@ class FileWriter {
   // `resembles_old_file` makes it look for pages that need no write. Thread-safe.
   void write_blob(FileChange& change, ByteView blob, bool resembles_old_file);
 
+  // Runs `write_blobs`, and meanwhile gives the unnamed files of large blobs their names: removing
+  // a large file waits for the disk.
+  void link_large_files_during(absl::FunctionRef<void()> write_blobs);
+
   // Writes the other files, and makes all changes durable. If a filter driver fails, it leaves
   // no output of a driver and throws FilterError. After DamagedObjectError it may be called
   // again.
