@@ -106,7 +106,7 @@ def cut_cluster_power_and_resume(injector: FaultInjector) -> None:
     for voter in survivors:
         command = ["nsenter", f"--net={voter.host.namespace_file}", find_program("weir-server")]
         run_command([*map(str, command), "resume", "--config", voter.config])
-    injector.wait_for_push()
+    cluster.wait_until(lambda: all(map(Machine.is_ready, survivors)), "the majority is ready")
     injector.hold()
     for voter in dead_voters:
         boot_machine(voter)
