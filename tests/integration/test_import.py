@@ -8,6 +8,7 @@ import resource
 from support import run_command, run_weir
 from support.programs import PROJECT_ROOT
 from support.random_history import generate_history
+from support.secure_cluster import SecureCluster
 
 SCRIPT = PROJECT_ROOT / "scripts" / "import-repository"
 
@@ -121,3 +122,16 @@ def test_the_cpu_time_is_linear_in_the_refs(git, cluster, tmp_path):
         return get_cpu_seconds() - start_seconds
 
     assert measure_import(4000) < 8 * measure_import(1000)
+
+
+def test_an_administrator_of_the_repository_imports_with_a_token(git, start_cluster, tmp_path):
+    secure = SecureCluster(start_cluster(edges=1, has_authentication=True))
+    token = secure.create_token("--admin", "game")
+    source = git.init(tmp_path / "source")
+    assert "Imported 0 refs" in secure.run_admin("import", source.path, "game", token=token).stdout
+    source.commit_files({"aux.txt": "a name that Windows reserves", "large": "x" * (1 << 20)})
+
+    assert "Imported 1 refs" in secure.run_admin("import", source.path, "game", token=token).stdout
+    assert secure.run_admin("import", source.path, "other", token=token, check=False).returncode
+    result = secure.run_admin("import", tmp_path / "absent", "game", check=False)
+    assert result.returncode == 2 and "not a git repository" in result.stderr

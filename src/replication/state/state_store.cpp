@@ -172,11 +172,14 @@ void StateStore::save(const State& state) {
                   "copy is complete",
                   directory_.string());
     }
-    {
-      const std::scoped_lock lock(mutex_);
-      closed_files_.reset();
+    std::unique_lock lock(mutex_);
+    const bool is_unchanged = std::exchange(closed_files_, std::nullopt) == list_file_times();
+    lock.unlock();
+    if (is_unchanged && directory_file_) {
+      database_ = open_database(*directory_file_);
+    } else {
+      open_or_discard();
     }
-    open_or_discard();
   }
   // A batch that fails to grow trips an assertion in Debian's build of RocksDB.
   size_t batch_bytes = 2 * kMaxRecordOverheadBytes;
