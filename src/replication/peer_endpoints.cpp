@@ -62,8 +62,10 @@ std::string answer_call(const PeerContext& context, const ResumeVoterCall& call)
 }
 
 bool answer_call(const PeerContext& context, const ConfirmHistoryCall& call) {
-  context.supervisor.get_history_fence().check_not_superseded();
-  return count_recoveries(context.peers.get_membership()) <= call.recovery_number &&
+  const HistoryFence& fence = context.supervisor.get_history_fence();
+  fence.check_not_superseded();
+  return fence.find_later_recovery(call.recovery_number).empty() &&
+         count_recoveries(context.peers.get_membership()) <= call.recovery_number &&
          context.position_file.can_confirm_head({call.history_id}, call.head);
 }
 

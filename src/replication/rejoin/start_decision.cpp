@@ -78,6 +78,9 @@ StartDecision decide_start(const LocalEvidence& local, const VoterSurvey& survey
     return {StartAction::start_trusted, "its disk is current"};
   }
   const HistoryEvidence& history = local.history;
+  if (!history.later_recovery.empty()) {
+    return {StartAction::wait, history.later_recovery};
+  }
   const bool has_other_quorum = std::ranges::any_of(survey.reports, &VoterReport::has_quorum);
   // The later history lists this voter, and the position of its log would block the others.
   if (history.has_log_of_earlier_history && !has_other_quorum) {

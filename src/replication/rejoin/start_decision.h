@@ -88,6 +88,8 @@ struct HistoryEvidence {
   bool has_marker_of_earlier_history = false;
   // The cluster has been recovered, and the stored state has no membership.
   bool is_log_history_unknown = false;
+  // Unless empty: how this voter, which has no log, knows that the cluster has been replaced.
+  std::string later_recovery;
   // Unless empty: why this voter, whose log and state are empty, must not found a cluster.
   std::string founding_objection;
   // Unless empty: how it is known that every voter's log lacks a published entry.

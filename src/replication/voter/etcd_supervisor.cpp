@@ -320,6 +320,7 @@ void EtcdSupervisor::run_member(const EtcdBootstrap& bootstrap, const std::stop_
   is_corruption_reported_ = false;
   is_election_requested_ = false;
   record_etcd_directory_owner(options_);
+  history_fence_.forget_later_recovery();
   EtcdProcess process(options_, bootstrap, *directory_lock_);
   std::unique_lock lock(mutex_);
   member_start_time_ = process.get_start_time();

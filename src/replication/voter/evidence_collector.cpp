@@ -175,7 +175,8 @@ HistoryEvidence EvidenceCollector::compare_histories(const ClusterSurvey& survey
           history_fence_.has_log_of_earlier_history(survey.membership) ||
           (!has_stored_membership && has_log_of_other_cluster(survey, log.cluster_id, stop_token)),
       .has_marker_of_earlier_history = has_earlier_marker,
-      .is_log_history_unknown = !has_stored_membership && recovery_number > 0};
+      .is_log_history_unknown = !has_stored_membership && recovery_number > 0,
+      .later_recovery = history_fence_.find_later_recovery(recovery_number)};
 }
 
 // A state without a membership does not show the log's history, but a voter of the recovered

@@ -20,6 +20,10 @@ Path get_join_record_path(const ReplicaOptions& options) {
   return get_etcd_directory(options) / "recovery-count";
 }
 
+Path get_known_recovery_path(const ReplicaOptions& options) {
+  return options.data_directory / "known-recovery";
+}
+
 bool is_successor(const Membership& membership, const Membership& own) {
   const std::vector<Member> own_voters = own.list_voters();
   return count_recoveries(membership) > count_recoveries(own) &&
@@ -162,6 +166,25 @@ void HistoryFence::inspect_membership(const Membership& membership, std::string_
     return;
   }
   record_evidence(source);
+  if (const Path path = get_known_recovery_path(options_); !std::filesystem::exists(path)) {
+    write_file_atomically(path, std::to_string(count_recoveries(membership)));
+  }
+}
+
+std::string HistoryFence::find_later_recovery(uint64_t recovery_number) const {
+  const Path path = get_known_recovery_path(options_);
+  if (parse_unsigned(read_file_if_exists(path).value_or("")).value_or(0) <= recovery_number ||
+      !WalReader(get_etcd_directory(options_)).refresh().is_empty()) {
+    return "";
+  }
+  return fmt::format(
+      "the voters that answer are from before a recovery, which {} records. Run `weir admin member "
+      "add` on the recovered cluster. If that cluster has been given up, delete the file",
+      quote_text(path.string()));
+}
+
+void HistoryFence::forget_later_recovery() const {
+  std::filesystem::remove(get_known_recovery_path(options_));
 }
 
 void HistoryFence::record_evidence(std::string_view source) {

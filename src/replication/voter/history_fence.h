@@ -6,6 +6,9 @@
 // directory: it outlasts a restart, and ends when the operator deletes that directory, as the
 // runbook says, or recovers this voter.
 //
+// The recovery's number is also kept outside that directory, until the member next starts. With the
+// directory deleted, the voter then neither joins nor confirms an earlier history.
+//
 // Two recoveries from one disk image can have the same number, so that neither is later. The
 // evidence is then an active voter of this cluster that has a quorum in another etcd cluster.
 //
@@ -48,6 +51,12 @@ class HistoryFence {
   // count_recoveries() of the history of this voter's etcd log, by its state and its join record.
   // It is a lower bound if the state has no membership.
   uint64_t read_log_recovery_number() const;
+
+  // Returns a message for the operator if this voter has no log, and has known of a recovery that
+  // is later than `recovery_number`. Otherwise the result is empty.
+  std::string find_later_recovery(uint64_t recovery_number) const;
+  // Call it when the member starts.
+  void forget_later_recovery() const;
 
   // Stops this voter, whose log has forked from that of its cluster.
   void record_fork();

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: an old voter forgets a recovery when its etcd/ is deleted, and then confirms the old history.
 # Promise: if a majority has lost data, "the cluster stops if a marker, a node's state or its position file shows the loss".
 # Trigger: voter1 is recovered and acknowledges a push. voter2 learns of the recovery. Its etcd/ is deleted, as in step 4 of
 #   "A lost quorum", but it is not added yet. The data disk of voter1 is restored from before the recovery, and all three start.

@@ -55,6 +55,14 @@ TEST_F(StartDecisionTest, DiscardsAMarkerOfAnEarlierHistoryOnlyWithoutALog) {
   EXPECT_EQ(decide().action, StartAction::discard_marker);
 }
 
+TEST_F(StartDecisionTest, JoinsNoClusterFromBeforeAKnownRecovery) {
+  local_.report = {.name = "a"};
+  survey_.reports[0].has_quorum = true;
+  ASSERT_EQ(decide().action, StartAction::request_replacement);
+  local_.history.later_recovery = "a later recovery";
+  EXPECT_EQ(decide().action, StartAction::wait);
+}
+
 TEST_F(StartDecisionTest, FoundsNoClusterOverAnEarlierOne) {
   local_ = {.report = {.name = "a"}};
   survey_.reports = {{.name = "b"}, {.name = "c"}};
