@@ -18,6 +18,8 @@ later one supersedes says so at its top.
 - [The log on etcd: unconditional puts, numbered by revision](replicated-log.md)
 - [A read barrier without a sync](staged-heads.md)
 - [A small push or submit in few sequential steps](few-steps.md)
+- [Resuming after a power loss, and one start decision](resume.md)
+- [A parallel import, and a backup that reads less](import.md)
 - [The replicated state: one copy-on-write sorted map](replicated-state.md)
 - [When an etcd member may start](rejoin.md)
 - [The push path: one file per push, copied to each voter's own queue](push-path.md) (superseded in part)
