@@ -65,11 +65,14 @@ and ends at 10 s, which is also the most that it adds after the return. Its effe
 
 ## Ref reads under 1 s syncs
 
-[The earlier guess](staged-heads.md#measured) was right: the probe's proposals timed out, and a voter with a failed probe gave no staged head. That condition is only a sign for callers, and no safety rests on it. A member that knows its leader now meets it too,
-and etcd's status needs no sync. A longer timeout for the probe would have delayed the detection of a real loss.
+[The earlier guess](staged-heads.md#measured) was right: the probe's proposals timed out, and a voter with a failed probe gave no staged head. That condition is only a sign for callers, and no safety rests on it.
 
-With 1 s added to each sync of all three members, the earlier build answered 503 within the case's 20 s. Now 52 of 52 `git ls-remote` over TLS succeeded, in 56 to 195 ms with a median of 109 ms, at a load average of about 100.
-Before the probes failed, the earlier build took 74 to 110 ms there, so that is the client's start. A read that meets a write in progress still waits for that write's syncs. The cost: a voter that knows a leader which cannot commit stays ready.
+**A wrong first fix** accepted a member that knows its leader. It passed on a tmpfs, and failed 3 of 9 runs on a busy disk with overloaded cores: when syncs exceed the election timeout, the members lose their leader, and an election needs syncs.
+Now a staged head needs only a member that answers with its status. The two callers that took a barrier for a sign that writes can commit, `/readyz` and an edge's choice of a voter, make a proposal if the probe has failed.
+Hedged barriers no longer run then, and were the only proposals with a timeout long enough to learn the new latency from. The periodic comparison of heads now has that timeout.
+
+With 1 s added to each sync of all three members, the earlier build answered 503 within the case's 20 s. With the first fix, 52 of 52 `git ls-remote` over TLS succeeded, in 56 to 195 ms with a median of 109 ms, at a load average of about 100.
+Before the probes failed, the earlier build took 74 to 110 ms there, so that is the client's start. A read that meets a write in progress still waits for that write's syncs. `/readyz` may still fail while Raft cannot commit in 2 s.
 
 ## etcd 3.5
 

@@ -52,7 +52,7 @@ Three voters with TLS and tokens, with a delay added to every sync. One run of e
 | The same, 15 to 55 s after a jump from 20 ms to 1 s that followed submits | None of 5 within 8 s | **None of 5 within 8 s** |
 
 The last row is a miss, and was not traced. By reading, the probe's 2 s end before a proposal that takes several syncs, its abandoned proposals queue ahead of the next, and a voter whose probe fails gives no staged head.
-The 5.1 s would be the same, until one success extended the timeout. The next step is a sign of a quorum that needs no sync, such as a member that knows its leader. [That fixed it](resume.md#ref-reads-under-1-s-syncs).
+The 5.1 s would be the same, until one success extended the timeout. The next step is a sign of a quorum that needs no sync, such as a member that knows its leader. [That was not enough](resume.md#ref-reads-under-1-s-syncs).
 
 ## Limits
 

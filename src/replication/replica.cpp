@@ -116,7 +116,7 @@ class Replica::Implementation {
     return std::make_unique<MajorityLog>(
         options.self.name, *etcd, applied_state, peers, *position_file,
         MajorityLog::Callbacks{update_marker, [this] { supervisor->report_corruption(); },
-                               [this] { return supervisor->has_leader(); }});
+                               [this] { return supervisor->is_member_responsive(); }});
   }
 
   LogFollower::Callbacks make_follower_callbacks() {
@@ -394,6 +394,18 @@ BarrierCounts Replica::get_barrier_counts() const {
   return log == nullptr
              ? BarrierCounts{}
              : BarrierCounts{log->get_staged_round_count(), log->get_proposed_round_count()};
+}
+
+void Replica::check_write_quorum(Milliseconds timeout) const {
+  if (!implementation_->supervisor || has_probed_quorum()) {
+    return;
+  }
+  try {
+    implementation_->etcd->read_head(get_deadline_after(timeout), {});
+  } catch (const Error& error) {
+    throw Error(ErrorCode::unavailable, "voter {} has no quorum for writes: {}",
+                get_options().self.name, error.what());
+  }
 }
 
 std::chrono::seconds Replica::get_retry_hint() const {

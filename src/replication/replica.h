@@ -80,6 +80,9 @@ class Replica final : public ReplicatedLog {
   bool has_degraded_disk() const;
   ReplicaStatus get_status() const;
   BarrierCounts get_barrier_counts() const;
+  // A read barrier can pass while Raft has no leader. On a voter whose latest probe has failed,
+  // this makes a proposal, and throws unavailable unless that is committed.
+  void check_write_quorum(Milliseconds timeout) const;
   // For a client that this node refuses: see log/outage_tracker.h.
   std::chrono::seconds get_retry_hint() const;
   // A hint that costs no round trip: whether this is a voter whose latest probe found a quorum.

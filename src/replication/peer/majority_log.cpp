@@ -68,7 +68,7 @@ LogPosition MajorityLog::read_head_hedged(Deadline deadline, const std::stop_tok
 
 std::optional<StagedHead> MajorityLog::find_staged_head(const AppliedView& view) const {
   const std::optional<StagedHead> head = qualification_.find_head(view);
-  return head && callbacks_.has_quorum() ? head : std::nullopt;
+  return head && callbacks_.is_member_responsive() ? head : std::nullopt;
 }
 
 LogPosition MajorityLog::get_staged_head(const ReadStagedHeadCall& call) const {
@@ -115,7 +115,7 @@ void MajorityLog::renew_qualification(const std::stop_token& stop_token) {
     return;
   }
   const auto basis = StagedHeadQualification::find_basis(view, voter_name_);
-  if (!basis || !callbacks_.has_quorum()) {
+  if (!basis || !callbacks_.is_member_responsive()) {
     return;
   }
   try {
@@ -223,8 +223,10 @@ void MajorityLog::confirm_history(std::vector<Member> voters, const LogPosition&
 void MajorityLog::compare_heads(const std::stop_token& stop_token) {
   const std::vector<Member> voters = list_confirming_voters(*applied_state_.get_staged());
   try {
+    // On disks that have become slow this may be the only proposal that succeeds. That extends the
+    // timeouts of the others (log/recent_latency.h).
     const LogPosition earlier =
-        member_log_.read_head(get_deadline_after(kComparisonTimeout), stop_token);
+        member_log_.read_head(get_deadline_after(kQualificationTimeout), stop_token);
     if (position_file_.has_later_history()) {
       confirm_history(voters, earlier, stop_token);
     }

@@ -36,9 +36,9 @@ class MajorityLog final : public Log {
     std::function<void()> update_marker;
     // Called while the member's log is damaged, or differs from that of a majority.
     std::function<void()> report_corruption;
-    // Whether the member has lately had a quorum or a leader. It must not block. A staged head is
-    // right without one, but callers take a barrier for a sign that the log accepts entries.
-    std::function<bool()> has_quorum;
+    // Whether the member has lately answered. It must not block. A staged head is right without
+    // that, but the voter could not apply a later entry, and writes would have unknown outcomes.
+    std::function<bool()> is_member_responsive;
   };
 
   // The references must outlive the log. It publishes what is staged in `applied_state`.

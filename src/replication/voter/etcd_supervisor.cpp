@@ -448,18 +448,19 @@ void EtcdSupervisor::probe_member(const std::stop_token& stop_token) {
       if (std::exchange(raft_term, read.raft_term) != read.raft_term) {
         is_leader = etcd_.is_leader(stop_token);
       }
-      has_leader_ = true;
+      is_member_responsive_ = true;
       record_probe(read.start_time, is_leader);
     }
   } catch (const Error&) {
     record_probe({}, false);
-    has_leader_ = knows_leader(stop_token);
+    is_member_responsive_ = can_read_status(stop_token);
   }
 }
 
-bool EtcdSupervisor::knows_leader(const std::stop_token& stop_token) {
+bool EtcdSupervisor::can_read_status(const std::stop_token& stop_token) {
   try {
-    return etcd_.read_status(stop_token).leader_id != 0;
+    etcd_.read_status(stop_token);
+    return true;
   } catch (const Error&) {
     return false;
   }

@@ -33,9 +33,9 @@ class EtcdSupervisor {
   bool is_follower() const;
   // Whether the latest probe has succeeded. Unlike the others it never waits for the disk.
   bool has_probed_quorum() const { return has_probed_quorum_; }
-  // Whether the latest probe has succeeded, or else the member knows its leader, which needs no
-  // sync on any voter. It never waits either.
-  bool has_leader() const { return has_leader_; }
+  // Whether the latest probe has succeeded, or else the member has then answered with its status,
+  // which needs no sync and no leader. It never waits either.
+  bool is_member_responsive() const { return is_member_responsive_; }
   // Whether the continuity marker shows that the member's disk is current.
   bool is_trusted() const;
   // The id of the member's etcd cluster, which each recovery draws anew. Zero unless is_trusted(),
@@ -89,7 +89,7 @@ class EtcdSupervisor {
   void record_exit(int exit_code, std::string_view output);
   // Returns when a probe fails.
   void probe_member(const std::stop_token& stop_token);
-  bool knows_leader(const std::stop_token& stop_token);
+  bool can_read_status(const std::stop_token& stop_token);
   void record_probe(Clock::time_point quorum_time, bool is_leader);
   void set_problem(const std::string& problem);
   // These require `mutex_`.
@@ -108,7 +108,7 @@ class EtcdSupervisor {
   std::atomic<bool> is_election_requested_ = false;
   std::atomic<bool> has_current_state_ = false;
   std::atomic<bool> has_probed_quorum_ = false;
-  std::atomic<bool> has_leader_ = false;
+  std::atomic<bool> is_member_responsive_ = false;
 
   // Used by `thread_` only.
   std::optional<File> directory_lock_;

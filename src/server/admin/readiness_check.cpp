@@ -23,6 +23,7 @@ std::optional<std::string> ReadinessCheck::find_problem() const {
   }
   try {
     replica.read_current_state(kBarrierTimeout);
+    replica.check_write_quorum(kBarrierTimeout);
     if (replica.get_options().self.role == replication::Role::voter) {
       incarnation.record_in_log();
     }

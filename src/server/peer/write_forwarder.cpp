@@ -104,6 +104,7 @@ void WriteForwarder::register_routes(Router& router, RepositoryRegistry& reposit
       disk_.check_free_space();
     }
     const uint64_t last_id = replica_.read_current_state(kBarrierTimeout)->get_last_id();
+    replica_.check_write_quorum(kBarrierTimeout);
     if (const auto id = parse_unsigned(request.headers.find(kRepositoryIdHeader).value_or(""));
         id && !can_load_repository(repositories, *id)) {
       response.headers.set(kCannotLoadHeader, "1");

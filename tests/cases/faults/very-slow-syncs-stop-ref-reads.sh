@@ -14,8 +14,8 @@ commit_random_file first 100
 { git push -q "$REMOTE" main && wait_until 20 is_healthy; } || fail_setup "the push failed"
 wait_for_replication
 for name in voter1 voter2 voter3; do
-  etcd_pid=$(cat /proc/"${PID[$name]}"/task/*/children)
-  start_process $name.strace strace -f -o /dev/null -p "${etcd_pid%% *}" -e trace=fdatasync,fsync -e inject=fdatasync,fsync:delay_exit=$((delay_ms * 1000))
+  etcd_pid=$(pgrep -P "${PID[$name]}" -x etcd)
+  start_process $name.strace strace -f -o /dev/null -p "$etcd_pid" -e trace=fdatasync,fsync -e inject=fdatasync,fsync:delay_exit=$((delay_ms * 1000))
 done
 for name in voter1 voter2 voter3; do wait_until 10 grep attached "$WORK/$name.strace.log" || fail_setup "strace did not attach"; done
 end_seconds=$((SECONDS + 20))
