@@ -72,7 +72,7 @@ Now a staged head needs only a member that answers with its status. The two call
 Hedged barriers no longer run then, and were the only proposals with a timeout long enough to learn the new latency from. The periodic comparison of heads now has that timeout.
 
 With 1 s added to each sync of all three members, the earlier build answered 503 within the case's 20 s. With the first fix, 52 of 52 `git ls-remote` over TLS succeeded, in 56 to 195 ms with a median of 109 ms, at a load average of about 100.
-Before the probes failed, the earlier build took 74 to 110 ms there, so that is the client's start. A read that meets a write in progress still waits for that write's syncs. `/readyz` may still fail while Raft cannot commit in 2 s.
+Before the probes failed, the earlier build took 74 to 110 ms there, so that is the client's start. With the second fix, eight runs at once on four cores passed all 296 reads, in 105 to 668 ms. A read that meets a write in progress still waits for that write's syncs. `/readyz` may still fail while Raft cannot commit in 2 s.
 
 ## etcd 3.5
 
