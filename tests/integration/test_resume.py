@@ -88,6 +88,7 @@ def test_a_voter_with_an_old_disk_refuses(start_cluster, tmp_path, evidence, mes
     restored.start()
     tip = push_commit(dead, name, tip)
     assert wait_for_ref(restored, name) == wait_for_ref(edge, name) == tip
+    restored.wait_for_replication()  # Its stored state does not pass a segment that it lacks.
     for node in [restored, dead] + [edge] * (evidence != "edge"):
         node.stop()
     if evidence == "state":
