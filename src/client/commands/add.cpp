@@ -58,7 +58,8 @@ std::vector<AddedFile> add_paths(LocalRepository& repository, const AddOptions& 
   const auto old_index =
       EncodedIndex::read(repository.get_index_path(), repository.get_algorithm());
   const std::vector<std::string> paths = list_candidates(options);
-  if (IndexEdits edits = store_large_files(repository, paths, progress); !edits.empty()) {
+  if (IndexEdits edits = store_large_files(repository, old_index, paths, progress);
+      !edits.empty()) {
     edit_index(repository, [&](const EncodedIndex& index) {
       std::erase_if(edits, [&](const auto& edit) { return !is_plain_update(index, edit.first); });
       return edits;

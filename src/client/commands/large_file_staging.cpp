@@ -47,10 +47,9 @@ bool is_plain_update(const EncodedIndex& index, std::string_view path) {
   return find_records_below(index.records, std::string(path) + '/').empty();
 }
 
-IndexEdits store_large_files(LocalRepository& repository, const std::vector<std::string>& paths,
-                             Progress& progress) {
+IndexEdits store_large_files(LocalRepository& repository, const EncodedIndex& index,
+                             const std::vector<std::string>& paths, Progress& progress) {
   const WorkingDirectory tree(repository);
-  const auto index = EncodedIndex::read(repository.get_index_path(), repository.get_algorithm());
   const Attributes attributes = tree.get_checkin_attributes(index);
   IndexEdits edits;
   for (const std::string& path : paths) {

@@ -12,7 +12,7 @@ bool is_plain_update(const EncodedIndex& index, std::string_view path);
 
 // Stores the large files among `paths` that no attribute converts and that are plain updates, and
 // returns their new index entries. It takes no lock of Git's, so an interruption leaves none.
-IndexEdits store_large_files(LocalRepository& repository, const std::vector<std::string>& paths,
-                             Progress& progress);
+IndexEdits store_large_files(LocalRepository& repository, const EncodedIndex& index,
+                             const std::vector<std::string>& paths, Progress& progress);
 
 }  // namespace weir::client

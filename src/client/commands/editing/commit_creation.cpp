@@ -87,9 +87,9 @@ IndexEdits store_working_versions(LocalRepository& repository, std::vector<std::
   for (const std::string& path : paths) {
     check_outside_sparse_directories(index, path);
   }
-  IndexEdits entries = store_large_files(repository, paths, progress);
+  IndexEdits entries = store_large_files(repository, index, paths, progress);
   std::erase_if(paths, [&](const std::string& path) { return entries.contains(path); });
-  entries.merge(store_files(repository, paths));
+  entries.merge(store_files(repository, index, paths));
   return entries;
 }
 

@@ -14,11 +14,11 @@ namespace {
 class ScratchIndex {
  public:
   // It has the entries of `paths`, and of the attribute files that apply to them.
-  ScratchIndex(LocalRepository& repository, const std::vector<std::string>& paths)
+  ScratchIndex(const LocalRepository& repository, const EncodedIndex& index,
+               const std::vector<std::string>& paths)
       : directory_(repository.get_directory()),
         path_(directory_.git_dir / "weir-scratch-index"),
         has_index_hook_(repository.get_hooks().contains("post-index-change")) {
-    const auto index = EncodedIndex::read(repository.get_index_path(), directory_.algorithm);
     std::set<std::string> copied_paths(paths.begin(), paths.end());
     for (const std::string& path : paths) {
       input_.append(path).push_back('\0');
@@ -73,7 +73,8 @@ class ScratchIndex {
 
 }  // namespace
 
-IndexEdits store_files(LocalRepository& repository, const std::vector<std::string>& paths) {
+IndexEdits store_files(LocalRepository& repository, const EncodedIndex& index,
+                       const std::vector<std::string>& paths) {
   const Directory root = Directory::open_root(repository.get_directory().work_tree);
   IndexEdits edits;
   std::vector<std::string> present_paths;
@@ -87,9 +88,9 @@ IndexEdits store_files(LocalRepository& repository, const std::vector<std::strin
     return edits;
   }
   const int64_t start_seconds = get_current_file_time().seconds;
-  const ScratchIndex index(repository, present_paths);
-  index.run_git_on_paths({"update-index", "--add", "--remove"});
-  for (IndexEntry& entry : index.read_entries()) {
+  const ScratchIndex scratch(repository, index, present_paths);
+  scratch.run_git_on_paths({"update-index", "--add", "--remove"});
+  for (IndexEntry& entry : scratch.read_entries()) {
     if (!std::ranges::binary_search(present_paths, entry.path)) {
       continue;
     }
@@ -118,7 +119,10 @@ std::vector<std::string> write_absent_files(LocalRepository& repository,
   if (absent_paths.empty()) {
     return occupied_paths;
   }
-  ScratchIndex(repository, absent_paths).run_git_on_paths({"checkout-index"});
+  ScratchIndex(repository,
+               EncodedIndex::read(repository.get_index_path(), repository.get_algorithm()),
+               absent_paths)
+      .run_git_on_paths({"checkout-index"});
   run_syncs(absent_paths.size(), [&](size_t index) {
     const std::string& path = absent_paths[index];
     if (const std::optional<Directory> directory = root.open_below(get_parent_prefix(path))) {

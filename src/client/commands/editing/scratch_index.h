@@ -11,7 +11,8 @@ namespace weir::client {
 
 // Stores the files at the sorted `paths` as `git add` does. Returns their entries, without stat
 // data if Git could not trust it, and a removal for each path that has no file.
-IndexEdits store_files(LocalRepository& repository, const std::vector<std::string>& paths);
+IndexEdits store_files(LocalRepository& repository, const EncodedIndex& index,
+                       const std::vector<std::string>& paths);
 
 // Writes the files that `versions` adds, which the index has already, durably. It replaces none,
 // and returns the paths at which an entry existed already.

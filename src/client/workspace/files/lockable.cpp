@@ -107,6 +107,9 @@ void record_held_locks(LocalRepository& repository, std::span<const std::string>
 }
 
 void apply_lockable_modes(LocalRepository& repository, std::span<const std::string> paths) {
+  if (paths.empty()) {
+    return;
+  }
   const WorkingDirectory tree(repository);
   const auto index = EncodedIndex::read(repository.get_index_path(), repository.get_algorithm());
   const Attributes attributes = tree.get_checkin_attributes(index);
