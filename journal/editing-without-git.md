@@ -38,4 +38,22 @@ Ignoring the reflogs altogether was tried first. An existing test showed that it
 
 ## Measurements
 
-MEASUREMENTS
+`bench/run daily --locks 1000 --runs 7`: 60,000 files of 2 million, Git 2.56, one voter on loopback, 4 cores of a machine with a load average near 100. Before each submit a colleague lands 11 files, so it is replayed and then checks those out.
+
+| Median seconds (range) | Sparse index | `--no-sparse-index`, 2 runs, no further locks |
+|---|---|---|
+| `weir edit` | 0.044 (0.032 to 0.058) | 0.21 |
+| `weir submit -m TEXT PATH` | 0.31 (0.22 to 0.38) | 3.4 and 5.7 |
+| `weir submit -m TEXT` | 0.35 (0.31 to 0.46) | 2.9 |
+| `weir revert` | 0.12 | 2.3 |
+| `weir sync` beside a commit | 0.10 | 1.3 |
+
+Two other runs gave 0.30 and 0.36 s for a submit of one path, the second beside another benchmark. So it is at its aim or just above, and was not timed on an idle machine or with a long history.
+Its profile is flat: about 20 processes, a third of the CPU time in `weir`, a fifth in the remote helper and a tenth in `git status`.
+The next steps would be to push without `git push` and the helper, and to skip the second check before an unlock when nothing was uploaded in between.
+
+## Left open
+
+- A mount keeps its copy of a file that was written there, also after the commit has landed. It no longer hashes that copy after each sync, but no command frees it.
+- The Git LFS API names no commit. A voter judges a lock by that identity's last fetch from it, which it keeps in memory. An edge forwards the lock and not the fetch, so it does not check.
+- Stock Git learns of the default branch's last 1,000 commits through `.have` lines. Spacing them further apart does not work: from an older common commit, Git downloads and sends all the files that changed in between.

@@ -26,8 +26,20 @@ The same condition guards `core.fsmonitor=true`: Linux has the daemon only from 
 A sync dropped the monitor's token, and with it the untracked cache. An entry's bit says that the file was unchanged at the time of the token, and the monitor reports Weir's writes like any other.
 So the bit is now a flag of the record: it moves with an unchanged record whatever is inserted around it, and a new record has none. The untracked cache stays too, unless a path can enter or leave the index while its file stays, as in a forced sync or a change of profile.
 
-`index.skipHash` is not set, because Git 2.39 rejects such an index.
+`index.skipHash` is not set, because `git fsck` of 2.39 calls such an index corrupt, and real damage would go unnoticed.
 
 ## Measurements
 
-MEASUREMENTS
+`bench/run daily`, in a tree of 2 million files with Git 2.56, on 4 cores of a machine with a load average near 100. Medians in seconds; the monitor is on in all three.
+
+| | 60,000 files, `--no-sparse-index` | 60,000 files | Aim | 500,000 files, on tmpfs |
+|---|---|---|---|---|
+| `git status` | 0.59 | 0.031 | 0.15 | 0.16 |
+| `git add` | 3.2 | 0.079 | 0.15 | 0.50 |
+| `git commit` | 2.5 | 0.082 | 0.15 | 0.47 |
+| `git switch` | 3.4 | 0.10 | 0.15 | 0.58 |
+| `git stash` | 12.4 | 0.52; 0.42 and 0.48 in two other runs | 0.5 | 2.5 |
+| `git rebase`, one commit | 12.4 | 0.34 | 0.5 | 2.1 |
+| `git status` after a sync | 2.4 | 0.070 | | 0.48, against an aim of 0.3 |
+
+The status after a sync examines only the synced files, but Git then writes the whole index again. At 60,000 files such a status takes 89 ms of CPU time, and 62 ms with `index.skipHash`, so the checksum alone does not close the gap at 500,000.
