@@ -67,6 +67,8 @@ With the changes to the buffers, two passes are resident with 308 MB, of which 9
 ## What stands in the way
 | Target | Measured | Why |
 |---|---|---|
+| A lone agent: 1.5 times the floor's CPU time | `bench/run fleet one-agent`, with TLS and cached trees. `full`, one run: 2.52 against 1.28 CPU-s, and 1.75 against 0.94 s. Art, three runs: 1.93 (1.65 to 2.19) against 0.98 (0.75 to 0.98) CPU-s, and 1.37 (1.22 to 1.57) against 1.03 (0.96 to 1.37) s | A cached tree hides nothing behind the disk's cost. Weir also stores the download (0.2 s of art), inspects and leases each file, faults in 130 to 160 MB, and writes a large file to new pages |
+| `art`: twice the floor's time | On two real VMs, with only the first five changes: 20.5 against 8.5 s, and 24 against 12 CPU-s | The download took 17 s, while the voters used 44 CPU-seconds. With peers each chunk is written twice: for other hosts, and into its file |
 | A profile agent of `studio`: 0.3 CPU-s, 25 MB written | 0.45 CPU-s and 20 MB across the merge; 0.36 and 6.7 MB across one commit | `fstatat` of 57,725 files and `getdents64` take 0.13 s, and opening their directories three times 0.06. Nothing else has 5%. Less needs a change journal, which `--force --clean` would then have to trust |
 | No idle core in a lone sync | On loopback, 0.2 of 1.15 s | The rest is the wait for the last byte, before which no file may change |
 

@@ -92,6 +92,8 @@ The target was 1.5 times the floor's CPU time, and it is missed: `fleet one-agen
 | A limit of connections for each other host | The handshakes are [cheap with X25519](swarm.md), and a worker that waits for a busy parent cannot ask another |
 
 ## Limits
+[Later work](agent-critical-path.md) measured the single pass in default workspaces, and changed the scan and the read-ahead.
+
 - An unnamed file holds a descriptor, so a sync builds at most 256 large files directly. The others are stored as packs first.
 - The recovery of a workspace without a second copy stores the blobs that it fetches.
 - A default workspace reads the bases that it copies through a mapping. On a machine that is short of memory, each fault then reads ahead as far as the disk's setting allows.
