@@ -56,6 +56,8 @@ later one supersedes says so at its top.
 - [The storm on separate machines](fleet-benchmark.md)
 - [Slices, and what a node caches](slices.md)
 - [Bundles](bundles.md)
+- [Trees in bundles](tree-bundles.md)
+- [Bytes under hard traffic](hard-traffic.md)
 - [Edges cache ranges of segments, and fill from each other](edge-cache.md)
 - [Slices move from busy nodes to idle ones](load-balance.md)
 - [Hosts serve each other](swarm.md)

@@ -82,5 +82,4 @@ sent 103 MB: 96.9 to the first, and 0.9, 0.9 and 4.6 to the others, for their ow
 - An unreadable intermediate version would have failed syncs that do not need it. A piece that cannot be built is now `not_found`, and the client asks by id.
 - A limit on builds that waits when a thread resumes can deadlock on the record cache's lock. A resumed build takes its slot at once, as admission does.
 - Reusing a branch's whole pieces for its merge fails as soon as the trunk has changed one file of each. So deltas are also reused from the record cache, and every voter computes them at the push.
-- A new snapshot begins every 256 commits. Keeping one until the intervals after it reach a tenth of its size is not built.
-- Each blob between 256 KiB and 8 MiB is one request. Its cost on a distant link, and for the tracker with thousands of them, is not measured.
+- [Trees in bundles](tree-bundles.md) continues this entry, with the digests' removal, longer snapshots and lists of mid-sized blobs. The tracker's cost with thousands of those blobs is not measured.

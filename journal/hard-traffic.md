@@ -45,8 +45,15 @@ and a delta whose base is not sent is expanded, so those trees arrived whole: 17
 
 It applies from 32 KiB of trees on, since it costs the client a second pack, so a sync of one small commit is as it was. What is left at 30 commits is the commits themselves and the ids of intermediate versions.
 
+**Only shallow clients get them.** My first version gave them to every client, and a test of maintenance failed: 27 versions of a wide tree took 13 times its size, where the limit is 8. A merge of packs turns trees into deltas by
+walking the commits of the same packs, and the edited trees have a pack of their own. A shallow workspace has that fault too, until it evicts its earlier trees. Storing those trees with their commits would
+remove it, and give developers and followers the gain.
+
 ## Flax
 The history is that of the Flax authors. With `--agents 4 --jobs 20` and 8b690182, every kind was at 0.52 to 1.05 times the direct difference at p50, and 1.33 at most. 0.5.0 was at 0.50 to 1.05.
-FULL
+
+## Generated art
+On `full`, where the pushes rewrite art, 11 moves were at 0.71 to 1.05 times at p50 for each kind, and 0.5.0 at 0.71 to 1.05. One change of 19 KB cost 2.6 times on both sides.
+
 ## Not measured
 Many agents at once on this traffic, limited links, profiles, and the bytes that enter a site with peers.

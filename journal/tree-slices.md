@@ -1,5 +1,7 @@
 # Tree slices
 
+Superseded in part: the cutter and its cache now make [bundles of trees](tree-bundles.md).
+
 ## Problem
 
 The documented agent is a `--depth 1` workspace. A commit at a shallow boundary has no parent whose change list applies, so the server compared or

@@ -123,7 +123,8 @@ def test_weir_lists_the_refs_again_when_a_listed_value_expires(project, command)
 
     def discard_topic():
         project.push("+main:topic")
-        project.wait_until_expired(blob)
+        for node_index in range(len(project.cluster.nodes)):  # The request may go to any of them.
+            project.wait_until_expired(blob, node_index)
 
     with DelayingProxy(project.cluster, "history-plan", discard_topic) as proxy:
         if command == "clone":

@@ -295,9 +295,8 @@ def test_a_workspace_of_the_root_files_gets_only_the_trees_beside_them(wide, tmp
     assert objects.count("tree") <= 2 * (AREA_COUNT + 2)
 
 
-@pytest.mark.parametrize("options", [[], ["--depth=1"]], ids=" ".join)
-def test_the_trees_of_single_commits_arrive_as_edits_of_their_parents(wide, options):
-    workspace = wide.clone("--profile=small", *options)
+def test_the_trees_of_single_commits_arrive_as_edits_of_their_parents(wide):
+    workspace = wide.clone("--profile=small", "--depth=1")
     fork = wide.source.resolve_revision("main")
     for version in range(20):
         wide.commit(make_edits(version % 15, list_modules()[::90]))

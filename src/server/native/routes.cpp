@@ -232,7 +232,11 @@ class NativeService {
     if (selection.haves.empty() || change != wire::BoundaryChange()) {
       return objects;
     }
-    TreeCut commit_cuts = cut_commit_trees(encoder, history, objects.sliced);
+    // A client with the whole history keeps these trees for ever. It turns them into deltas only if
+    // they are in one pack with their commits (journal/hard-traffic.md).
+    TreeCut commit_cuts = selection.shallow_commits.empty()
+                              ? TreeCut()
+                              : cut_commit_trees(encoder, history, objects.sliced);
     objects.sliced -= collect_trees(commit_cuts);
     std::vector<wire::BundlePiece>& pieces = commit_cuts.pieces;
     if (const std::optional<CommitRun> run = find_large_run(encoder, history, objects.sliced)) {
