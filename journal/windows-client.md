@@ -35,13 +35,20 @@ One run each, on an overloaded machine. Most of the rest is the start of process
 ## Counts
 From Wine's trace of `NtCreateFile` and `CreateProcessInternalW`, for a sync that changes every file. `WEIR_COUNTED_FILES` sets the number of files in that test.
 
-| Sync of 1,000 files | Handles for each file | Creations for each file | Processes |
+| Sync of 40,000 files, and of 1,000 | Handles for each file | Creations for each file | Processes |
 |---|---|---|---|
 | Forced, in an agent's workspace | 4 | 1 | 4 |
 | Unforced, which protects concurrent saves | 10 | 1 | 4 |
 
 So the aim of one open for each file is missed. Windows has no status, rename or removal without a handle, and only one handle of each file transfers data.
 The next steps are `NtQueryInformationByName`, and renaming and removing through the handle of the `WriteGuard`. They need a real NTFS to be judged.
+
+## Single checks under Wine
+- A file of 4,400,000,005 bytes: the clone had the same MD5 as on Linux, and `git status` was clean. An edit of it was added, submitted and verified.
+- Ctrl-C at the first written file of 1,800: the checkout finished, left no lock, and the process ended with `STATUS_CONTROL_C_EXIT`.
+
+## Cost of the build
+A new toolchain takes 15 CPU-minutes, 144 s on a busy machine of 32 cores. The tests took 202 s on four busy cores, nearly all of it in starting processes.
 
 ## The index
 `mingw_lstat()` of Git for Windows (commit 003e2844) takes the creation time for the ctime, zero for the device, inode and owner, and the length of the target for a link's size. `file_status.cpp` does the same.

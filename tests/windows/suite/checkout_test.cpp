@@ -120,6 +120,22 @@ TEST_F(ClientTest, ConcurrentSyncsTakeTurns) {
   expect_clean_workspace(make_files(100, "2"));
 }
 
+TEST_F(ClientTest, KilledCloneIsResumed) {
+  const Files files = make_files(300, "1");
+  publish(files);
+  {
+    ChildProcess process(make_options({"weir", "clone", "--quiet", url_, workspace_}, root_));
+    while (!exists(workspace_ / "d00/f0000.txt") && !process.check_exit()) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    }
+  }
+  // If the first clone had finished, this one is refused.
+  const CommandResult result = try_run({"weir", "clone", url_, workspace_}, root_);
+  EXPECT_TRUE(result.code == 0 || result.errors.find("already exists") != Bytes::npos)
+      << result.errors;
+  expect_clean_workspace(files);
+}
+
 // The parameter holds the options of the clone and of the sync.
 class KilledSyncTest : public ClientTest,
                        public testing::WithParamInterface<std::pair<const char*, const char*>> {};

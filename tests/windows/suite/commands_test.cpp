@@ -65,6 +65,7 @@ TEST_F(ClientTest, ProfilesHydrateEvictAndPin) {
   run({"weir", "evict"});
   EXPECT_EQ(run({"git", "show", "HEAD~:engine/a"}), "1");
   run({"weir", "status"});
+  EXPECT_THAT(run({"weir", "watch", "--from", "0", "--count", "1"}), HasSubstr("refs/heads/main"));
   run({"weir", "verify"});
 }
 
@@ -135,6 +136,14 @@ TEST_F(ClientTest, AbsentFeaturesAreRefusedByName) {
                 testing::AllOf(HasSubstr(name), HasSubstr("not available on Windows")));
     EXPECT_FALSE(exists(workspace_));
   }
+  clone();
+  write_file(workspace_ / ".gitmodules", "[submodule \"lib\"]\npath = lib\nurl = ../lib.git\n");
+  run({"git", "update-index", "--add", "--cacheinfo", "160000," + std::string(40, '1') + ",lib",
+       ".gitmodules"});
+  run({"git", "commit", "--quiet", "-m", "Add a submodule"});
+  run({"git", "config", "submodule.lib.url", url_});
+  EXPECT_THAT(try_run({"weir", "sync", "--recurse-submodules"}).errors,
+              HasSubstr("submodules are not available on Windows"));
 }
 
 }  // namespace
