@@ -73,8 +73,10 @@ bool is_top_level_lock(const Path& path) {
          });
 }
 
+// On Windows a lock of Weir is a regular file too.
 bool is_regular_lock_file(const Path& path) {
-  return path.extension() == ".lock" && try_get_entry_type(path) == FileType::regular;
+  return path.extension() == ".lock" && try_get_entry_type(path) == FileType::regular &&
+         !read_owner(path);
 }
 
 bool is_real_directory(const Path& path) {

@@ -5,6 +5,7 @@
 #include "platform/file_system.h"
 #include "platform/random.h"
 #include "suite/client_fixture.h"
+#include "platform/process_channel.h"
 
 namespace weir {
 namespace {
@@ -155,6 +156,8 @@ TEST_P(KilledSyncTest, NextSyncCompletesIt) {
         .value_or(FileStatus())
         .modification_time;
   };
+  // It waits for input. No lock of the killed sync may be taken for its lock.
+  const ProcessChannel unrelated_git(make_options({"git", "hash-object", "--stdin"}, root_));
   FileTime fetch_time;
   const std::function<bool()> phases[] = {
       [&] { return read_remote_ref() != fetch_time; },
