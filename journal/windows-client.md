@@ -61,4 +61,5 @@ Wine reports the write time as the creation time, so only a run on Windows can t
 - One `CreateProcessW` of several thousand failed with "Internal error". Debian's Wine has no preloader, so the guess is a collision of random addresses. The tests turn those off.
 - Wine finds a file's volume by the name under which it was opened, so after a rename `is_file_at` was false, in 300 of 300 runs. The first guess, that only `C:` has this, was wrong. The tests use a drive whose volume number is 0 for every file.
 - A forced sync took the lock of a killed `weir` for Git's, since a label is a regular file here, and refused while any other Git ran. Only six concurrent runs of the kill tests showed it, in 3 of 6. The test now keeps a Git running.
+- Once, a test could not remove its workspace for two seconds after its last command, because a handle without `FILE_SHARE_DELETE` was open, as for a current directory. Four more runs showed no process that stayed there, so the holder is unknown. The tests now clone into a second directory.
 - MinGW lays out bit fields as Microsoft does, which changed the size of `storage::Entry`. Its `static_assert` found that.

@@ -3,9 +3,9 @@
 #include <thread>
 
 #include "platform/file_system.h"
+#include "platform/process_channel.h"
 #include "platform/random.h"
 #include "suite/client_fixture.h"
-#include "platform/process_channel.h"
 
 namespace weir {
 namespace {

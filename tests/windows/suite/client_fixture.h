@@ -52,7 +52,7 @@ class ClientTest : public testing::Test {
 
   TemporaryDirectory directory_;
   const Path root_ = canonical(directory_.get_path());
-  const Path workspace_ = root_ / "work space";
+  Path workspace_ = root_ / "work space";
   std::string repository_name_;
   std::string url_;
   std::string token_;

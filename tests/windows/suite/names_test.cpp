@@ -49,7 +49,7 @@ TEST_F(ClientTest, CollisionsAreListedAndAProfileAvoidsThem) {
   EXPECT_THAT(errors, HasSubstr("bad/x (it differs from bad/X"));
   expect_clean_workspace(old_files);
 
-  remove_tree(workspace_);
+  workspace_ = root_ / "second";
   write_file(root_ / "directories", "good\r\n");
   clone({"--sparse-file", root_ / "directories"});
   run({"weir", "sync", "--force"});
