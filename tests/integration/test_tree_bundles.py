@@ -1,6 +1,10 @@
 """The trees of shallow fetches and of profiles: complete, shared, and as large as the change."""
 
+import contextlib
+
 import pytest
+from support.programs import run_weir
+from support.releases import needs_release, run_release_weir, use_release
 from support.workspaces import Origin, count_lazy_fetches
 
 ENCODED_COUNT = "weir_native_trees_encoded_total"
@@ -311,3 +315,24 @@ def test_the_trees_of_single_commits_arrive_as_edits_of_their_parents(wide):
     wide.check_workspace(workspace, target, ["a1/m1", "a2/m2"])
     assert workspace.get_output("rev-list", "--count", f"{fork}..HEAD") == "23"
     check_all_trees(workspace)
+
+
+@needs_release
+@pytest.mark.parametrize("old_side", ["client", "node"])
+def test_trees_arrive_between_releases(git, start_cluster, tmp_path, old_side):
+    with use_release() if old_side == "node" else contextlib.nullcontext():
+        cluster = start_cluster(voters=1)
+    run = run_release_weir if old_side == "client" else run_weir
+    origin = Origin(git, tmp_path, cluster.get_url(cluster.create_repository()))
+    origin.commit({".weir/profiles/small": "a1/m1\n"} | make_edits(0))
+    filters = ["blob:none", "tree:0"]
+    paths = [tmp_path / "all", tmp_path / "cone"]
+    for path, spec in zip(paths, filters):
+        run("clone", origin.url, path, "--depth=1", "--profile=small", f"--filter={spec}")
+    target = commit_after_gap(origin, make_edits(1))
+    for path in paths:
+        run("sync", target, cwd=path)
+        assert (path / "a1/m1/src/file-0.cpp").read_text() == "a1/m1 0 1"
+    listing = ["cat-file", "--batch-all-objects", "--batch-check"]
+    all_count, cone_count = (git.open(path).get_output(*listing).count("tree") for path in paths)
+    assert all_count > 2 * TREE_COUNT and cone_count < 200
