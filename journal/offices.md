@@ -52,7 +52,7 @@ For the same reason a preload takes the small files of every commit between two 
 Stock Git shows no body of a 503, so an offline node answers its ref listing with an error packet.
 
 ## Measured
-`bench/run office`, one run of each case, on four cores of a machine with a load average of 110 to 160. The emulator's router is a Python process on those cores, so the bytes are reliable and the times are not. The changes were not measured one by one.
+`bench/run office`, one run of each case unless it lists more, on four cores of a machine with a load average of 110 to 160. The emulator's router is a Python process on those cores, so the bytes are reliable and the times are not. The changes were not measured one by one.
 The figures of 0.5.0 are from earlier scripts with the same scenarios and a router in C++.
 
 | Case | 0.5.0 | Now | Target |
@@ -60,11 +60,23 @@ The figures of 0.5.0 are from earlier scripts with the same scenarios and a rout
 | 50 users, one asset of 80 MB | 4 to 5.5 copies | 1.04 | 1.2 |
 | The edge restarts under 16 syncs of 40 MB | 14 | 1.05 | 1.5 |
 | A cold edge, beside its history | 21 with it | 1.19 | 2 |
-| The morning: 16 bases of 1 to 30 days, 21 MB of changed files | Not run | 30 KB cross the link. p50 3.6 s, and 2.5 s without the link's latency | 1.3 times |
+| The morning: 16 bases of 1 to 30 days, 21 MB of changed files | Not run | 30 KB cross the link. p50 3.6, 3.2, 2.8 and 5.0 s; without the link's latency 2.5, 2.9, 3.6 and 4.1 s | 1.3 times |
 | A push of 1 GB, where the link needs 80 s | 116 s | 99 s and 103 s | 92 s |
 | The colleague's download | 101 s | 4.0 s, and 0.2 MB cross the link | Local |
 
-The morning's ratio of 1.5 misses its target in this run. A sync by branch name still takes a barrier across the link, and 16 syncs on four busy cores vary by more than that.
+The morning's four alternating pairs give ratios of 1.47, 1.12, 0.79 and 1.24, so the noise is larger than the target's margin.
+
+**The push misses its target.** One of 400 MB, where the link needs 32 s, took 51 and 49 s, and 49 s with the build from before these changes in between. So the excess of 17 to 23 s hardly follows the size, and keeping the bytes does not cause it. Its cause was not found.
+After that earlier build's push, 423 MB crossed the link again, in 42 s; now 0.04 MB, in 1.2 s.
+
+The earlier scripts, with their sites declared, one run each:
+
+| Script | 0.5.0 | Now |
+|---|---|---|
+| `git pull` of 1,500 files after a merge of segments: through the edge; from a voter | 34 s; 2.5 s | 1.9 s; 2.2 s |
+| 200 MiB inside the main site: MiB that enter two idle offices | 140 | 0 |
+| 16 users, 8 assets of 50 MiB: copies; sync p50 | 2.3; 80 s | 1.0; 36 s |
+| 6 s after the link fails: a cached file; a refusal | Both fail after 130 s | 0.1 to 0.7 s; 4.5 to 5.3 s |
 
 ## The fault run with sites
 The first runs used the other groups' retention of 5 s, and the second one failed: a push landed as the office was cut off, its repetition came 13 s later, and it was rejected as stale. The log keeps a push's nonce only for the retention period
