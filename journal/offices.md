@@ -82,8 +82,12 @@ The earlier scripts, with their sites declared, one run each:
 The first runs used the other groups' retention of 5 s, and the second one failed: a push landed as the office was cut off, its repetition came 13 s later, and it was rejected as stale. The log keeps a push's nonce only for the retention period
 ([repeated-requests.md](repeated-requests.md)), so the group now runs with 60 s, as `lost-responses` does, and the guarantee states the limit. Reporting every such rejection as unknown was considered and not built: with a retention of 5 s it would fail ordinary lost races too.
 
-**Unexplained.** In one of nine outages of `cut-off-office`, a client deleted its workspace after a failed checkout, and a `.git` that was no repository appeared at its path within 0.5 s of the link's return. The checker counted that client's next commands as violations.
-Some background process must have outlasted the workspace. A renewal of pins that waits for a paused node did not reproduce it, nor did six more outages with 25 clients. So the test suite's group leaves that fault out, and it runs when named.
+A model that had not written the run checked that change. The group `lost-responses` has the same retention for the same reason, the default of 14 days outlasts any outage, and no other limit differs.
+
+**A `.git` came back.** In one of nine outages of `cut-off-office`, a client deleted its workspace after a failed checkout, and a `.git` that was no repository appeared at its path within 0.5 s of the link's return.
+The fault was then left out of the test suite, which was the wrong response, and it is in it again. Deleting a workspace at each request of a renewal of pins, and refusing each request of a clone, did not reproduce it: the tests had no site, and their proxy drops the header that names one.
+Three runs of 13 outages with 20 clients, with a listing of any such directory, caught it once: it held only `weir/site`. The daemon's renewal of pins, which is meant to write nothing in the repository, saved the site's statistics when it ended, and created the file's parents.
+Background fetchers now leave that file alone. `test_removed_git_directory.py` fails without the fix.
 
 ## Not done
 - Stock Git's fetches through a loading edge are not shared: they depend on refs.

@@ -23,6 +23,7 @@ FAULT_GROUPS = {
     "store": ["store-down", "store-wrong-reads", "store-wrong-writes", "store-off-and-on"],
     "store-stalls": ["store-hung", "store-cuts"],
     "sites": ["lost-site", "slow-syncs", "starved-voter", "lossy-link", "flapping-link"],
+    "offline-office": ["cut-off-office"],
     "interruptions": ["handover-pause", "stopped-edge"],
     "bundles": ["builder-death", "damaged-pieces", "compacted-bundles", "expired-bundles"],
 }
@@ -30,7 +31,7 @@ OPERATIONS = ["light push", "light read", "light fetch", "light lock", "weir rea
 OPERATIONS += ["light submit", "weir submit", "git history", "weir watch"]
 RUN_OPTIONS = "--duration 0 --hold 2 --retention 5 --edges 1 --clients 10 --interval 0.2".split()
 # A repeated push is recognized only for the retention period, which must outlast the outage.
-GROUP_OPTIONS = {"sites": ["--retention", "60"]}
+GROUP_OPTIONS = dict.fromkeys(["sites", "offline-office"], ["--retention", "60"])
 
 
 @pytest.mark.parametrize("group", FAULT_GROUPS)

@@ -374,11 +374,12 @@ FetchContext create_fetch_context(const LocalRepository& repository, RemoteOptio
                                   Progress& progress, StoreUse store_use) {
   const std::string url = repository.get_remote_url();
   options.on_queued = std::bind_front(&Progress::report_queue_position, &progress);
+  const Path site_file =
+      options.nodes.updates_node_file ? get_site_file_path(repository.get_directory()) : Path();
   const Remote remote(url, std::move(options));
   return {.remote = remote,
           .host_store = HostStore::open(repository.get_config(), url, store_use),
-          .peers = create_swarm(SwarmSettings::load(repository.get_config()), remote,
-                                get_site_file_path(repository.get_directory()),
+          .peers = create_swarm(SwarmSettings::load(repository.get_config()), remote, site_file,
                                 std::bind_front(&Progress::warn, &progress))};
 }
 

@@ -27,7 +27,8 @@ class Swarm final : public PieceSource {
     if (membership_) {
       membership_->start_traffic_report();
     }
-    if (const std::optional<SiteReport> report = remote_.find_site_report()) {
+    if (const std::optional<SiteReport> report = remote_.find_site_report();
+        report && !site_file_.empty()) {
       proto::SiteRecord record;
       record.set_name(membership_ ? membership_->get_position().site.name : report->name);
       record.set_node_bytes(traffic_.node_bytes);
