@@ -68,3 +68,8 @@ A model ran about 450 server tests while their own test workers, servers and etc
 `repeated-watch-events-stop-intact-majority` appends 10,500 log entries one by one before its fault, and allowed 180 s for that. It failed in its set-up twice, beside other work.
 With tokens and one voter cut off, at a load average of 150, an entry took 19 ms, and 11 ms with release 0.4.0; a write now takes one more barrier. The three cases that append thousands of entries allow 450 s.
 Their counts, faults and checks are unchanged. Parallel requests were rejected, since batches would make fewer Raft entries.
+
+## Two races in the set-up of a replica test
+
+`Replica.GrowsToFiveVotersAndRemovesTheFounders` failed once in a whole run: a removal was refused as concurrent. The test had waited for the edge to see the previous change, and then submitted on a voter that had not applied it.
+The routes take a barrier before such a change, and the test now does too. Eight copies at once then showed a second race, in which two processes chose the same ports before either had bound them. Ports are now reserved. The checks are unchanged.

@@ -212,14 +212,20 @@ TEST(Replica, GrowsToFiveVotersAndRemovesTheFounders) {
         },
         "the membership change is complete");
   };
+  // As in the routes, a barrier comes first. A voter that has not applied the previous change would
+  // have this one refused as concurrent.
+  const auto submit_change = [&](size_t index, const auto& change) {
+    cluster.read_state(index);
+    cluster.get_replica(index).submit(change, kTestTimeout);
+  };
   for (const size_t count : {4, 5}) {
     const size_t index = cluster.add_node(Role::voter);
-    cluster.get_replica(0).submit(AddMember{cluster.get_options(index).self}, kTestTimeout);
+    submit_change(0, AddMember{cluster.get_options(index).self});
     cluster.start_node(index);
     wait_for_voters(count);
   }
   for (const size_t index : {0, 1, 2}) {
-    cluster.get_replica(4).submit(RemoveMember{cluster.get_options(index).self.name}, kTestTimeout);
+    submit_change(4, RemoveMember{cluster.get_options(index).self.name});
     wait_for_voters(4 - index);
     cluster.stop_node(index);
   }

@@ -2,6 +2,7 @@
 
 #include <netinet/in.h>
 #include <sys/socket.h>
+#include <sys/un.h>
 
 #include <algorithm>
 #include <random>
@@ -23,11 +24,25 @@ bool is_port_free(uint16_t port) {
   return ::bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) == 0;
 }
 
+// A node binds its ports long after they are chosen. An abstract socket keeps other test processes
+// from choosing `port` until this one ends.
+bool try_reserve_port(uint16_t port) {
+  static std::vector<FileDescriptor> reservations;
+  FileDescriptor socket(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  sockaddr_un address{.sun_family = AF_UNIX};
+  fmt::format_to(&address.sun_path[1], "weir-unit-test-port-{}", port);
+  if (::bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) != 0) {
+    return false;
+  }
+  reservations.push_back(std::move(socket));
+  return true;
+}
+
 uint16_t allocate_port() {
   static unsigned next_offset = std::random_device()() % kPortCount;
   for (uint16_t attempt = 0; attempt < kPortCount; ++attempt) {
     const uint16_t port = kMinPort + next_offset++ % kPortCount;
-    if (is_port_free(port)) {
+    if (is_port_free(port) && try_reserve_port(port)) {
       return port;
     }
   }
