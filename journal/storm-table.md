@@ -246,3 +246,164 @@ The profile of the first storm, in CPU-milliseconds for each agent:
 ## With trees in bundles, and few connections
 **Question.** Two agent machines first: do the faults, the storm without a site, default workspaces and `art` run at all, and what does an agent cost now?
 Then 200, since only they have the links and the count of hosts: does the p99 hold with a tenth of the hosts faulty and a voter gone, does a storm without a site run at the links' rate, and how near to the floor are lone agents and `art`?
+
+### Two machines
+Commit 5b0294a7. Fifteen agents on each took 43 s at p50 and 45 s at most, and the floor 35 and 38.5: 1.17 times, with 5.65 CPU-seconds against 4.49, and 7 connections for each agent. In the profile, libcrypto fell from 985 ms to 649.
+The gains of the single changes are in [the agent's critical path](agent-critical-path.md), [the piece scheduler](piece-scheduler.md) and [tree bundles](tree-bundles.md). Half of the peers are on the same machine here, so this ratio was too good a guess for 200.
+
+### 200 machines
+Commit 6753d95d, with the machines, plan and options of [the earlier run](#3000-agents), but **another, slower set of VMs**: the fixed computation took 49 to 59 ms against 38 to 50, and the floor 52 s at p50 against 41. Compare the ratios, and not the seconds.
+No sync failed, and every file was hashed. Each row is one storm.
+
+| Run | Differs in |
+|---|---|
+| 1, 2 | Nothing: 3,000 agents, a site, `--agent`. The order was Weir 1, Floor 1, Weir 2, Floor 2 |
+| Faults | A tenth of the agents' daemons were killed, paused, stalled for 10 s in each write, or changed a byte of each, in equal shares. One voter was paused until the end. The signals came 12 s after the merge, or 1.5 s with 200 agents. Agents whose daemon got one are in no percentile. `perf` ran on one machine |
+| No site | Only the voters send |
+| 200 | One agent on each machine. In the first, Weir's bases were not cached and most of the floor's were. The third floor is the limit of the default workspaces and of the faults, which had its merge |
+| 200, default | Workspaces without `--agent`, half an hour before their floor |
+| `art` | 200 agents, of which each writes about 2.9 GB and receives 1.5 GB. The floor read half of its bases from the disk, and Weir a twelfth, which favours Weir. The branch's push took 22 s |
+
+Seconds until an agent has its tree. The limit is the floor's p99 for the same merge:
+
+| Run | Agents | Failed | p50 | p90 | p99 | Last | CPU time / cores | Limit | p99 / limit |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Floor 1 | 3,000 | 0 | 51.6 | 58.8 | 70.1 | 74.7 | 43.5 |  |  |
+| Weir 1 | 3,000 | 0 | 69.2 | 78.5 | 111 | 129 | 60.6 | 70.1 | 1.59 |
+| Floor 2 | 3,000 | 0 | 51.6 | 57.1 | 65.6 | 80.1 | 41.9 |  |  |
+| Weir 2 | 3,000 | 0 | 72.8 | 79.7 | 113 | 149 | 65.2 | 65.6 | 1.72 |
+| Weir, faults | 3,000 | 0 | 77.1 | 83.4 | 94.9 | 96 | 66.3 |  |  |
+| Floor, 200, first | 200 | 0 | 2.35 | 3.17 | 5.02 | 6.44 | 2.04 |  |  |
+| Weir, 200, first | 200 | 0 | 5.12 | 5.84 | 7.98 | 10.9 | 3.69 | 5.02 | 1.59 |
+| Floor, 200, second | 200 | 0 | 2 | 2.45 | 3.59 | 4.02 | 1.78 |  |  |
+| Weir, 200, second | 200 | 0 | 4.85 | 5.59 | 7.3 | 7.91 | 3.13 | 3.59 | 2.04 |
+| Floor, 200, third | 200 | 0 | 1.94 | 2.4 | 3.88 | 4.26 | 1.7 |  |  |
+| Weir, 200, default | 200 | 0 | 4.27 | 4.79 | 5.52 | 6.95 | 3.12 | 3.88 | 1.42 |
+| Weir, 200, faults | 200 | 0 | 5.39 | 6.8 | 9 | 9.85 | 3.18 | 3.88 | 2.32 |
+| Weir, no site | 3,000 | 0 | 96.5 | 170 | 217 | 237 | 67.4 |  |  |
+| Floor, `art` | 200 | 0 | 19.2 | 24.8 | 27.1 | 29.3 | 14.3 |  |  |
+| Weir, `art` | 200 | 0 | 32.4 | 34.2 | 38.4 | 46.2 | 17.8 | 27.1 | 1.42 |
+
+Seconds until a phase had ended for 50% / 90% / all agents:
+
+| Run | `history` | `plan` | `blobs` | `inspect` | `files` | `flush` | `index` | `clean` |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Floor 1 |  |  |  |  | 48.3 / 55.4 / 69.2 | 51.3 / 58.6 / 74.7 |  |  |
+| Weir 1 | 1.2 / 2.3 / 3.5 | 5.2 / 13.7 / 29.0 | 24.7 / 28.1 / 44.0 | 28.1 / 34.2 / 56.4 | 62.3 / 73.1 / 127.8 | 67.5 / 76.7 / 127.8 | 67.7 / 76.9 / 127.9 | 68.8 / 78.1 / 128.1 |
+| Floor 2 |  |  |  |  | 47.8 / 54.1 / 76.7 | 51.5 / 57.0 / 80.0 |  |  |
+| Weir 2 | 1.3 / 2.1 / 3.9 | 3.5 / 6.7 / 19.7 | 26.0 / 27.7 / 45.2 | 28.8 / 33.4 / 53.5 | 65.6 / 73.7 / 143.3 | 70.4 / 77.1 / 145.5 | 70.7 / 77.5 / 145.8 | 72.2 / 79.1 / 147.9 |
+| Weir, faults | 1.3 / 2.3 / 3.5 | 4.4 / 6.4 / 22.9 | 30.3 / 31.6 / 35.9 | 34.5 / 38.3 / 52.1 | 70.2 / 78.1 / 95.2 | 74.7 / 81.6 / 95.3 | 75.0 / 81.9 / 95.6 | 76.6 / 83.0 / 95.9 |
+| Floor, 200, first |  |  |  |  | 2.3 / 3.1 / 6.4 | 2.3 / 3.1 / 6.4 |  |  |
+| Weir, 200, first | 0.1 / 0.3 / 0.3 | 0.5 / 0.6 / 0.9 | 3.3 / 3.4 / 3.6 | 3.4 / 3.5 / 3.7 | 4.9 / 5.6 / 10.3 | 5.0 / 5.6 / 10.3 | 5.0 / 5.7 / 10.4 | 5.1 / 5.8 / 10.6 |
+| Floor, 200, second |  |  |  |  | 1.9 / 2.4 / 3.9 | 2.0 / 2.4 / 4.0 |  |  |
+| Weir, 200, second | 0.1 / 0.3 / 0.4 | 0.4 / 0.6 / 0.7 | 2.9 / 3.4 / 3.4 | 3.0 / 3.4 / 3.6 | 4.7 / 5.4 / 7.7 | 4.7 / 5.4 / 7.7 | 4.7 / 5.4 / 7.8 | 4.8 / 5.5 / 7.8 |
+| Floor, 200, third |  |  |  |  | 1.9 / 2.3 / 4.2 | 1.9 / 2.4 / 4.2 |  |  |
+| Weir, 200, default | 0.3 / 0.3 / 0.6 | 0.3 / 0.4 / 0.7 | 3.0 / 3.2 / 4.2 | 3.1 / 3.3 / 4.4 | 4.1 / 4.5 / 6.6 | 4.1 / 4.6 / 6.7 | 4.1 / 4.6 / 6.7 | 4.2 / 4.7 / 6.8 |
+| Weir, 200, faults | 0.1 / 0.2 / 0.3 | 0.5 / 1.4 / 2.2 | 3.4 / 4.7 / 7.6 | 3.5 / 4.9 / 7.7 | 5.1 / 6.6 / 9.7 | 5.1 / 6.7 / 9.7 | 5.1 / 6.7 / 9.7 | 5.2 / 6.7 / 9.8 |
+| Weir, no site | 14.9 / 23.0 / 25.9 | 40.3 / 55.3 / 61.3 | 91.3 / 158.9 / 179.7 | 92.1 / 161.2 / 195.8 | 95.9 / 168.0 / 232.2 | 96.0 / 169.1 / 235.8 | 96.1 / 169.2 / 236.1 | 96.1 / 169.8 / 237.0 |
+| Floor, `art` |  |  |  |  | 19.2 / 24.8 / 29.2 | 19.2 / 24.8 / 29.2 |  |  |
+| Weir, `art` | 0.1 / 0.1 / 0.2 | 0.3 / 0.4 / 0.6 | 29.4 / 30.6 / 38.0 | 29.6 / 30.7 / 38.2 | 32.2 / 34.0 / 45.0 | 32.2 / 34.1 / 45.9 | 32.2 / 34.1 / 45.9 | 32.3 / 34.2 / 46.1 |
+
+The machines' time until p90, or until their own end:
+
+| Run | Machines | User | Kernel | Stolen | Disk wait | Idle | Disk busy | MB/s received | MB/s sent | MB/s read | MB/s written |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Floor 1 | Agents | 13% | 69% | 9% | 7% | 2% | 97% | 28.3 | 27.9 | 158 | 182 |
+| Weir 1 | Agents | 19% | 63% | 8% | 7% | 3% | 58% | 20.9 | 20.9 | 116 | 138 |
+| Weir 1 | Server 0 | 4% | 6% | 1% | 0% | 89% | 2% | 0.987 | 4.23 | 0.0398 | 0.568 |
+| Floor 2 | Agents | 13% | 67% | 8% | 10% | 2% | 99% | 26.7 | 26.4 | 158 | 183 |
+| Weir 2 | Agents | 19% | 65% | 7% | 6% | 3% | 56% | 18.6 | 18.7 | 117 | 130 |
+| Weir 2 | Server 0 | 4% | 6% | 2% | 0% | 88% | 3% | 0.395 | 2.79 | 0.0533 | 1.89 |
+| Weir, faults | Agents | 19% | 66% | 7% | 5% | 4% | 53% | 19.2 | 19.2 | 114 | 127 |
+| Weir, faults | Server 0 | 5% | 7% | 1% | 0% | 87% | 2% | 0.938 | 6.45 | 0.00263 | 0.901 |
+| Floor, 200, first | Agents | 16% | 59% | 7% | 13% | 5% | 78% | 36.9 | 35.3 | 44.5 | 244 |
+| Weir, 200, first | Agents | 16% | 48% | 5% | 2% | 28% | 37% | 17.5 | 17.5 | 93.1 | 123 |
+| Weir, 200, first | Server 0 | 11% | 8% | 1% | 0% | 79% | 3% | 0.582 | 8.29 | 0.00351 | 0.829 |
+| Floor, 200, second | Agents | 18% | 63% | 8% | 5% | 5% | 67% | 43.6 | 42.3 | 19.3 | 295 |
+| Weir, 200, second | Agents | 17% | 43% | 4% | 5% | 31% | 27% | 18.1 | 18.1 | 9.89 | 130 |
+| Weir, 200, second | Server 0 | 11% | 9% | 2% | 0% | 78% | 3% | 0.426 | 7.44 | 0.0022 | 0.858 |
+| Floor, 200, third | Agents | 18% | 62% | 10% | 4% | 6% | 65% | 39.8 | 38.5 | 12.2 | 303 |
+| Weir, 200, default | Agents | 24% | 46% | 5% | 4% | 21% | 30% | 18.3 | 18.3 | 5.95 | 204 |
+| Weir, 200, default | Server 0 | 11% | 8% | 0% | 0% | 81% | 3% | 0.517 | 7.65 | 0 | 0.832 |
+| Weir, 200, faults | Agents | 15% | 34% | 4% | 3% | 45% | 21% | 14.3 | 14.8 | 5.89 | 108 |
+| Weir, 200, faults | Server 0 | 11% | 8% | 2% | 0% | 79% | 3% | 2.68 | 13.1 | 0.00181 | 0.754 |
+| Weir, no site | Agents | 8% | 34% | 6% | 5% | 48% | 34% | 9.14 | 0.0584 | 79.4 | 62.8 |
+| Weir, no site | Server 0 | 18% | 29% | 5% | 0% | 48% | 3% | 1.62 | 520 | 0.0244 | 0.701 |
+| Weir, no site | Server 1 | 16% | 28% | 5% | 0% | 51% | 3% | 1.63 | 515 | 0.011 | 0.506 |
+| Weir, no site | Server 2 | 16% | 28% | 7% | 0% | 48% | 3% | 1.62 | 509 | 0.00282 | 0.872 |
+| Floor, `art` | Agents | 15% | 56% | 16% | 3% | 11% | 43% | 77 | 70.9 | 79.5 | 150 |
+| Weir, `art` | Agents | 15% | 37% | 6% | 3% | 38% | 10% | 47 | 47 | 7 | 128 |
+| Weir, `art` | Server 0 | 4% | 6% | 0% | 0% | 89% | 3% | 0.312 | 18.3 | 0.016 | 0.643 |
+
+The machines that ended first and last, for each agent:
+
+| Run | Tenth | End, s | Calibration, ms | CPU-s | MB received | MB sent | Stolen | Disk wait | Idle | `history` | `plan` | `blobs` | `inspect` | `files` | `flush` | `index` | `clean` |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Floor 1 | First | 43.9 | 51.1 | 5.02 | 98.4 | 92.7 | 9% | 4% | 1% |  |  |  |  | 41.7 | 1.7 |  |  |
+| Floor 1 | Last | 63.4 | 56.1 | 6.73 | 97.8 | 102 | 10% | 8% | 2% |  |  |  |  | 59.2 | 3.8 |  |  |
+| Weir 1 | First | 61.1 | 53.5 | 6.95 | 97.4 | 111 | 7% | 5% | 3% | 1.2 | 4.9 | 18.1 | 3.2 | 28.1 | 3.3 | 0.2 | 1.2 |
+| Weir 1 | Last | 94.2 | 58.9 | 9.18 | 97.1 | 76.2 | 18% | 7% | 2% | 1.5 | 7.0 | 19.0 | 5.6 | 51.6 | 6.0 | 0.3 | 1.8 |
+| Floor 2 | First | 42.7 | 50.7 | 4.89 | 90.8 | 85.1 | 8% | 5% | 1% |  |  |  |  | 41.2 | 1.0 |  |  |
+| Floor 2 | Last | 62.3 | 56.1 | 6.46 | 90.6 | 91.3 | 9% | 11% | 2% |  |  |  |  | 58.2 | 3.8 |  |  |
+| Weir 2 | First | 64.6 | 49.5 | 7.39 | 90.2 | 110 | 6% | 4% | 4% | 1.2 | 2.5 | 21.5 | 3.1 | 29.0 | 4.1 | 0.3 | 1.1 |
+| Weir 2 | Last | 91.4 | 55.4 | 9.53 | 90.1 | 65.2 | 16% | 3% | 2% | 1.3 | 3.6 | 23.2 | 4.3 | 52.2 | 4.0 | 0.4 | 1.6 |
+| Floor, 200, second | First | 1.62 | 51.1 | 2.68 | 88.4 | 80.4 | 7% | 4% | 7% |  |  |  |  | 1.6 | 0.0 |  |  |
+| Floor, 200, second | Last | 2.9 | 57.3 | 4.08 | 88.6 | 80.6 | 14% | 11% | 5% |  |  |  |  | 2.8 | 0.1 |  |  |
+| Weir, 200, second | First | 4.25 | 49.2 | 5.45 | 88.4 | 119 | 2% | 4% | 30% | 0.1 | 0.3 | 2.2 | 0.1 | 1.5 | 0.0 | 0.0 | 0.0 |
+| Weir, 200, second | Last | 6.05 | 56.2 | 6.81 | 88.4 | 71.2 | 15% | 7% | 22% | 0.2 | 0.3 | 2.6 | 0.1 | 2.5 | 0.0 | 0.0 | 0.1 |
+| Weir, no site | First | 80 | 50.1 | 6.91 | 88.4 | 0.405 | 4% | 7% | 24% | 10.9 | 14.4 | 13.8 | 0.9 | 5.5 | 1.3 | 0.1 | 0.3 |
+| Weir, no site | Last | 199 | 53.2 | 10.7 | 88.5 | 0.69 | 13% | 3% | 44% | 18.3 | 25.8 | 101.2 | 3.6 | 13.3 | 1.8 | 0.2 | 0.5 |
+| Floor, `art` | First | 14.2 | 55.5 | 21.2 | 1,509 | 810 | 13% | 3% | 9% |  |  |  |  | 14.1 | 0.0 |  |  |
+| Floor, `art` | Last | 25.7 | 60.2 | 28.7 | 1,509 | 1,457 | 17% | 3% | 23% |  |  |  |  | 25.6 | 0.0 |  |  |
+| Weir, `art` | First | 31.1 | 50.8 | 33.3 | 1,532 | 1,761 | 5% | 1% | 41% | 0.1 | 0.3 | 28.4 | 0.1 | 2.1 | 0.0 | 0.0 | 0.1 |
+| Weir, `art` | Last | 36.5 | 57.4 | 35.3 | 1,530 | 1,149 | 15% | 6% | 31% | 0.1 | 0.3 | 30.8 | 0.1 | 4.9 | 0.1 | 0.0 | 0.1 |
+
+Seconds for a request beside the storm, p50 / p99:
+
+| Run | Small push | Ref read | Blob read |
+| --- | --- | --- | --- |
+| Weir 1 | 0.249 / 0.502 | 0.00644 / 0.0471 | 0.00318 / 0.024 |
+| Weir 2 | 0.236 / 0.355 | 0.006 / 0.0165 | 0.00305 / 0.0104 |
+| Weir, faults | 0.265 / 0.861 | 0.00788 / 0.045 | 0.0037 / 0.0207 |
+| Weir, 200, first | 0.263 / 0.348 | 0.00578 / 0.0158 | 0.00305 / 0.00937 |
+| Weir, 200, second | 0.261 / 0.409 | 0.0066 / 0.0199 | 0.00309 / 0.0117 |
+| Weir, 200, default | 0.227 / 0.403 | 0.00589 / 0.0161 | 0.00324 / 0.0112 |
+| Weir, 200, faults | 0.242 / 0.3 | 0.00579 / 0.0152 | 0.00272 / 0.00849 |
+| Weir, no site | 0.444 / 0.951 | 0.0207 / 0.0887 | 0.00928 / 0.0401 |
+| Weir, `art` | 0.23 / 0.316 | 0.00526 / 0.0195 | 0.00289 / 0.0149 |
+
+The whole machines' counters, for each agent:
+
+| Run | CPU-s | Memory, MB | MB read | MB written | Write requests | MB received | MB sent | Connections opened | Servers' MB sent | Servers' CPU-ms | Servers' connections |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Floor 1 | 5.81 | 33.5 | 548 | 634 | 24,677 | 97.9 | 97.9 | 5 | 0.351 | 30.6 | 1.04 |
+| Weir 1 | 8.13 | 104 | 548 | 652 | 25,468 | 97.4 | 97.5 | 10.8 | 0.347 | 118 | 5.6 |
+| Floor 2 | 5.6 | 31.4 | 539 | 632 | 25,513 | 90.9 | 90.9 | 5 | 0.437 | 24.4 | 1.04 |
+| Weir 2 | 8.75 | 107 | 577 | 641 | 25,662 | 90.4 | 90.7 | 7.73 | 0.38 | 121 | 2.8 |
+| Weir, faults | 8.87 | 99.4 | 591 | 655 | 25,984 | 98.6 | 98.8 | 9.82 | 0.381 | 76.5 | 3.86 |
+| Floor, 200, first | 4.11 | 30.6 | 113 | 624 | 25,684 | 90.5 | 89.2 | 5 | 1.66 | 34.3 | 1.12 |
+| Weir, 200, first | 7.44 | 95.8 | 484 | 644 | 26,188 | 90.2 | 90.1 | 10.3 | 0.873 | 159 | 5.45 |
+| Floor, 200, second | 3.57 | 30 | 40.4 | 626 | 26,389 | 88.8 | 87.5 | 5 | 1.58 | 21.3 | 1.09 |
+| Weir, 200, second | 6.3 | 102 | 49.1 | 647 | 26,876 | 88.5 | 88.4 | 10.5 | 0.732 | 140 | 5.42 |
+| Floor, 200, third | 3.42 | 27 | 24.7 | 628 | 27,044 | 79.1 | 78 | 5 | 1.4 | 21 | 1.09 |
+| Weir, 200, default | 6.27 | 241 | 25.7 | 894 | 20,465 | 78.8 | 78.6 | 10.4 | 0.596 | 105 | 5.29 |
+| Weir, 200, faults | 6.37 | 104 | 34.9 | 624 | 26,665 | 79 | 78.2 | 11.9 | 1.81 | 164 | 7.04 |
+| Weir, no site | 9.08 | 36.1 | 796 | 643 | 27,001 | 88.5 | 0.74 | 3.22 | 88.9 | 672 | 4.02 |
+| Floor, `art` | 28.7 | 229 | 1,561 | 2,950 | 18,196 | 1,512 | 1,487 | 5 | 30.9 | 200 | 1.28 |
+| Weir, `art` | 35.9 | 180 | 234 | 4,225 | 25,142 | 1,531 | 1,533 | 22.2 | 11.5 | 708 | 11.7 |
+
+### What binds now
+1. **At 3,000, still the agents' cores,** which are idle for 3% of the time. Weir needs 1.40 and 1.56 times the floor's CPU time, against 1.50 to 1.73 before, and half of the agents end after 1.34 and 1.41 times the floor's, against 1.47 to 1.72.
+   p99 is 1.59 and 1.72 times the floor's, which is no better than before. An agent opens 8 to 11 connections in place of 30 to 36.
+2. **The last machines lost their cores to the hypervisor.** From p90 to the last is 50 and 69 s, and 16 and 23 s for the floor. Of the six last machines of Weir 1, each had lost 47 to 120 of its 258 core-seconds to the hypervisor, and the floor's six 8 to 15 of 150.
+   Mostly other machines were last in each storm, and the storm with faults, which met no such machine, had the best p99. So with 200 machines p99 is the time of the third worst machine, and two storms cannot separate the designs there.
+   It happened in two of Weir's three storms and in neither of the floor's, so Weir may provoke it, for instance by touching more memory. That was not tested.
+3. **Faults cost little at 3,000:** p50 and p90 are 6% and 5% above those of the storm before, and the voters send no more. With 200 agents p99 was 9.0 s, against 8.0 and 7.3 without faults, on other merges.
+4. **Without a site the links bind.** Each voter sent 509 to 520 MB/s until p90. At the 575 MB/s of earlier runs, the 267 GB need 155 s. The last download ended after 180 s, 1.16 times that, but p99 is 217 s, **1.40 times, which misses 1.2**:
+   the last tenth of the machines took 101 s for `blobs` against 14, and then had 15 trees to write at once. Half of the agents had ended at 0.44 of p99, with 3.2 connections each, and a small push took 0.95 s at p99.
+5. **A lone agent waits for its bytes.** `blobs` takes 2.5 to 2.8 s for 90 MB, in which the floor finishes everything, and the cores are idle for 30% of the time. p50 is 2.2 and 2.4 times the floor's, and p99 1.59 and **2.04** times.
+   Two machines needed 1.3 s for `blobs`, so about half of it may be the depth of the trees of hosts. For `art` it is 29 of 32 s, at 52 MB/s where the floor moves 77. These two downloads are the next thing to tune.
+
+A profile of one machine in the storm with faults had, for each agent: reclaim and writeback 2.0 s, of which some is from the benchmark's check; `posix_fadvise` 0.86, libcrypto 0.75, the tunnel 0.52, `openat` 0.52 and `pwrite` 0.49.
+
+**Not run:** 500 machines, 3,000 default workspaces, following, Git, a voter's loss of power in place of a pause, and the other traffic of `fleet`. The step `stop` failed on default workspaces when a file appeared during their removal, probably from detached maintenance.
