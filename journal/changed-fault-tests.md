@@ -73,3 +73,10 @@ Their counts, faults and checks are unchanged. Parallel requests were rejected, 
 
 `Replica.GrowsToFiveVotersAndRemovesTheFounders` failed once in a whole run: a removal was refused as concurrent. The test had waited for the edge to see the previous change, and then submitted on a voter that had not applied it.
 The routes take a barrier before such a change, and the test now does too. Eight copies at once then showed a second race, in which two processes chose the same ports before either had bound them. Ports are now reserved. The checks are unchanged.
+
+## A report that flapped, and a poll of /proc
+
+`test_archived_objects_are_reported_until_they_are_restored` failed once in a whole run, and in 6 of 40 copies at once. The node's report of an archived object vanished for about a second. By reading, a request for a range past the object's end
+had counted as a successful read. The server now ignores that answer, and the test is unchanged. Of 80 copies, 78 then passed; two gave no result within the 40 s that the experiment allowed.
+
+`test_readers_of_one_page_share_one_failure` failed once while it waited for its readers: `realpath` raised for a descriptor that a starting process had just closed. That now counts as not yet open. The fault and the checks are unchanged.

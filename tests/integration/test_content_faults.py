@@ -380,11 +380,15 @@ def test_readers_of_one_page_share_one_failure(git, start_cluster, daemon, tmp_p
         is_refusing.set()
         readers = [subprocess.Popen(["cat", path], stderr=subprocess.DEVNULL) for _ in range(6)]
         descriptors = [f"/proc/{reader.pid}/fd/3" for reader in readers]
+
+        def is_open_in_all_readers():
+            try:
+                return all(os.readlink(link) == str(path) for link in descriptors)
+            except FileNotFoundError:  # A starting reader opens and closes its libraries there.
+                return False
+
         try:
-            wait_until(
-                lambda: all(os.path.realpath(link) == str(path) for link in descriptors),
-                "every reader has opened the file",
-            )
+            wait_until(is_open_in_all_readers, "every reader has opened the file")
         finally:
             is_released.set()
         assert [reader.wait() for reader in readers] == [1] * len(readers)

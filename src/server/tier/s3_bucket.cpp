@@ -247,10 +247,11 @@ S3Bucket::ResponsePointer S3Bucket::open_range(const std::string& key, uint64_t 
   const net::ClientRequest request = make_range_request(key, offset, length);
   const Clock::time_point start_time = Clock::now();
   Attempt attempt = send_with_retries(request);
-  if (attempt.is_answered()) {
-    health_.record_readable(key, start_time);
-  } else {
+  if (!attempt.is_answered()) {
     health_.record_unreadable(key, attempt.cause);
+  } else if (!attempt.response || attempt.response->get_status() != kRangeNotSatisfiable) {
+    // A range past the end reads no content, so its answer says nothing about an archived object.
+    health_.record_readable(key, start_time);
   }
   if (attempt.error_code == "InvalidObjectState") {
     throw Error(ErrorCode::corruption,
