@@ -5,6 +5,7 @@ from collections import defaultdict
 import pytest
 from runner.durations import read_durations, select_quick_tests, write_durations
 from runner.scheduler import LongestFirstScheduler
+from runner.temporary_files import TemporaryFiles
 
 # It leaves a third of three minutes for the start of the workers, and for slower runs.
 QUICK_SECONDS_PER_WORKER = 110
@@ -49,6 +50,7 @@ def pytest_addoption(parser: pytest.Parser) -> None:
 
 
 def pytest_configure(config: pytest.Config) -> None:
+    config.pluginmanager.register(TemporaryFiles())
     if config.option.record_durations and not hasattr(config, "workerinput"):
         config.pluginmanager.register(DurationRecorder())
 

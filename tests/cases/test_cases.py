@@ -62,7 +62,7 @@ def test_case(namespace_command, script):
         errors="replace",
     )
     for message in ("command not found", "unbound variable"):
-        assert message not in result.stdout, result.stdout
+        assert message not in result.stdout.partition("The logs end with:")[0], result.stdout
     if result.returncode == WRONG_RESULT_EXIT_CODE and "WRONG: " in result.stdout:
         raise WrongResult(result.stdout)
     assert result.returncode == 0, result.stdout

@@ -16,6 +16,7 @@ from support.mounts import Daemon, list_mount_points  # noqa: E402
 from support.network.site_cluster import SiteCluster  # noqa: E402
 from support.network.sites import EmulatedNetwork, find_network_problem  # noqa: E402
 from support.object_store import StoreProxy, run_minio, run_object_store  # noqa: E402
+from support.ports import reserve_ports  # noqa: E402
 from support.programs import run_command  # noqa: E402
 from support.tiered_project import TieredProject  # noqa: E402
 from support.users import HERO, User  # noqa: E402
@@ -91,11 +92,16 @@ def start_cluster(tmp_path_factory):
         def start(**options):
             private = Cluster(tmp_path_factory.mktemp("cluster"), **options)
             stack.callback(remove_data_directories, private)
-            # pytest shows captured output only for a test that failed.
-            stack.callback(lambda: print(private.read_logs()))
             return stack.enter_context(private)
 
         yield start
+
+
+@pytest.fixture
+def first_port():
+    """The first of a block of ports, for nodes that `dev-cluster` does not start."""
+    with reserve_ports() as port:
+        yield port
 
 
 @pytest.fixture
@@ -134,7 +140,7 @@ def seaweedfs(tmp_path_factory):
 def minio(tmp_path_factory):
     program = install_or_skip("install-object-store", "minio")
     directory = tmp_path_factory.mktemp("minio")
-    with run_minio(program, directory) as running:
+    with reserve_ports() as port, run_minio(program, directory, port) as running:
         yield running
     shutil.rmtree(directory)
 
@@ -175,7 +181,6 @@ def daemon(tmp_path_factory, tmp_path, monkeypatch):
     monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path_factory.mktemp("state")))
     yield Daemon()
     Daemon().stop()
-    print(Daemon().read_log())
     for path in list_mount_points(tmp_path):
         run_command(["fusermount3", "-uz", path])
 

@@ -5,7 +5,7 @@ import ssl
 
 import pytest
 from support import Node, find_program, run_command
-from support.deployment import PORTS_PER_NODE, find_free_ports
+from support.deployment import PORTS_PER_NODE
 from support.markdown import list_broken_links
 from support.programs import get_binary_directory
 
@@ -54,7 +54,9 @@ def check_documentation(prefix):
 
 
 @pytest.mark.parametrize("install", [install_with_cmake, install_from_packages])
-def test_installed_programs_run_the_main_job(install, git, tmp_path, monkeypatch, request):
+def test_installed_programs_run_the_main_job(
+    install, git, first_port, tmp_path, monkeypatch, request
+):
     prefix = install(tmp_path / "root")
     monkeypatch.setenv("WEIR_BIN_DIR", str(prefix / "bin"))
     check_manual_pages(prefix)
@@ -62,7 +64,6 @@ def test_installed_programs_run_the_main_job(install, git, tmp_path, monkeypatch
     check_documentation(prefix)
     server, weir = find_program("weir-server"), find_program("weir")
     directory = tmp_path / "cluster"
-    first_port = find_free_ports(4 * PORTS_PER_NODE)
     addresses = {
         name: f"127.0.0.1:{first_port + index * PORTS_PER_NODE}"
         for index, name in enumerate(["a", "b", "c", "edge"])

@@ -5,13 +5,12 @@ import json
 from support import wait_until
 from support.background_load import run_background_load
 from support.cluster import Node
+from support.deployment import PORTS_PER_NODE
 from support.programs import find_program, run_command, run_weir
-from test_deployment import PORTS_PER_NODE, find_free_ports
 
 
-def test_an_edge_is_added_restarted_and_removed(git, tmp_path, request):
+def test_an_edge_is_added_restarted_and_removed(git, first_port, tmp_path, request):
     server, directory = find_program("weir-server"), tmp_path / "cluster"
-    first_port = find_free_ports(4 * PORTS_PER_NODE)
     addresses = {
         name: f"127.0.0.1:{first_port + index * PORTS_PER_NODE}"
         for index, name in enumerate(["a", "b", "c", "paris"])

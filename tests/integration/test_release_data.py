@@ -12,6 +12,7 @@ import socket
 import pytest
 from support import run_command, run_weir, wait_until
 from support.cluster import is_process_group_running
+from support.logs import find_logs, format_log_tails
 from support.mounts import Daemon, get_git_directory
 from support.packs import push_change
 from support.programs import inject_faults, is_sanitized
@@ -43,7 +44,7 @@ def open_release(monkeypatch):
                 path.rename(path.with_name(path.name.replace("HOST", socket.gethostname())))
             monkeypatch.setenv("XDG_STATE_HOME", str(directory / "state"))
             cluster = open_stopped_cluster(directory / cluster_name)
-            stack.callback(lambda: print(cluster.read_logs(), Daemon().read_log()))
+            stack.callback(lambda: print(format_log_tails(find_logs(directory, 0))))
             stack.callback(cluster.stop)
             stack.callback(Daemon().stop)
             return cluster

@@ -19,9 +19,9 @@ EXPIRED_EXIT_CODE = 5
 
 
 @pytest.fixture
-def deployment(tmp_path):
+def deployment(first_port, tmp_path):
     """The steps of "Set up a cluster" after the installation, which test_deployment.py covers."""
-    result = Deployment(tmp_path / "cluster")
+    result = Deployment(tmp_path / "cluster", first_port)
     try:
         voters = result.create_nodes("voter", "a", "b", "c")
         result.create_nodes("edge", "edge")

@@ -2,38 +2,25 @@
 
 import contextlib
 import json
-import random
-import socket
 import subprocess
 from pathlib import Path
 from typing import Any, Optional
 
-from support.cluster import LOG_TAIL_CHARACTERS, Node
+from support.cluster import Node
 from support.programs import Argument, find_program, run_command, run_weir
 from support.waiting import wait_until
 
 PORTS_PER_NODE = 3
-_MAX_NODE_COUNT = 8
-
-
-def find_free_ports(count: int) -> int:
-    """Returns the first of `count` free ports, below those of dev-cluster and of connections."""
-    for first_port in random.sample(range(2000, 10000 - count, count), 100):
-        with contextlib.ExitStack() as stack, contextlib.suppress(OSError):
-            for port in range(first_port, first_port + count):
-                stack.enter_context(socket.socket()).bind(("127.0.0.1", port))
-            return first_port
-    raise AssertionError(f"no {count} consecutive ports are free")
 
 
 class Deployment:
     """The nodes that `weir-server init` has created in `directory`, with TLS and tokens."""
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, first_port: int) -> None:
         self.directory = directory
         self.nodes: dict[str, Node] = {}
         self.environment = {"GIT_SSL_CAINFO": str(directory / "ca.pem")}
-        self._first_port = find_free_ports(_MAX_NODE_COUNT * PORTS_PER_NODE)
+        self._first_port = first_port
 
     def list_running_nodes(self) -> list[Node]:
         return [node for node in list(self.nodes.values()) if node.pid is not None]
@@ -98,7 +85,6 @@ class Deployment:
         wait_until(is_healthy, "every node is ready and misses nothing")
 
     def stop(self) -> None:
-        """Kills every node, and prints the end of its log."""
+        """Kills every node."""
         for node in self.nodes.values():
             node.kill()
-            print(f"--- {node.log}\n{node.log.read_text(errors='replace')[-LOG_TAIL_CHARACTERS:]}")

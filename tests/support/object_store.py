@@ -4,7 +4,6 @@ import contextlib
 import http.client
 import http.server
 import json
-import socket
 import subprocess
 import sys
 import threading
@@ -37,9 +36,8 @@ def run_object_store(directory: Path) -> Iterator["ObjectStore"]:
 
 
 @contextlib.contextmanager
-def run_minio(program: Path, directory: Path) -> Iterator["ObjectStore"]:
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        address = f"127.0.0.1:{listener.getsockname()[1]}"
+def run_minio(program: Path, directory: Path, port: int) -> Iterator["ObjectStore"]:
+    address = f"127.0.0.1:{port}"
     store = ObjectStore(f"http://{address}/weir", directory / "secret-key")
     store.secret_key_file.write_text("secret-of-the-tests")
     settings = {"MINIO_ROOT_USER": "weir", "MINIO_ROOT_PASSWORD": store.secret_key_file.read_text()}

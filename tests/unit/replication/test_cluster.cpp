@@ -13,9 +13,9 @@
 namespace weir::replication {
 namespace {
 
-// Below the range of dev-cluster and below the kernel's range for outgoing connections.
+// tests/support/ports.py lists the ranges of the other tests.
 constexpr uint16_t kMinPort = 7'000;
-constexpr uint16_t kPortCount = 3'000;
+constexpr uint16_t kPortCount = 2'000;
 
 bool is_port_free(uint16_t port) {
   const FileDescriptor socket(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
