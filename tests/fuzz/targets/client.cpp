@@ -5,11 +5,14 @@
 #include "client/store/promise_ledger.h"
 #include "client/workspace/checkout/intent.h"
 #include "client/workspace/history/refspec.h"
+#include "client/workspace/index/directory_listing.h"
+#include "client/workspace/index/file_monitor_extension.h"
 #include "client/workspace/index/index.h"
 #include "fuzz_target.h"
 #include "git/attributes/attribute_file.h"
 #include "git/compression.h"
 #include "git/hasher.h"
+#include "git/tree.h"
 
 namespace weir::fuzz {
 namespace {
@@ -21,15 +24,35 @@ using namespace std::string_literals;
 void run_index(ByteView input) {
   const Bytes file = Bytes(input) + Bytes(git::hash_bytes(kAlgorithm, input).get_bytes());
   Index::decode(file, kAlgorithm).encode(kAlgorithm);
+  const EncodedIndex index = EncodedIndex::parse(file, kAlgorithm);
+  CallbackSink sink([](ByteView /*content*/) {});
+  index.write(sink);
+  merge_listings(kAlgorithm, "", index.records, "", "");
 }
 
-Bytes make_index_input() {
+// The input is the tree of a sparse directory entry.
+void run_sparse_directory(ByteView input) {
+  std::pmr::monotonic_buffer_resource memory;
+  const std::vector<IndexRecord> records = expand_sparse_directory(kAlgorithm, "a/", input, memory);
+  merge_listings(kAlgorithm, "a/", records, input, "");
+}
+
+void run_file_monitor_extension(ByteView input) {
+  constexpr size_t kEntryCount = 200;
+  if (const auto state = decode_file_monitor_extension(input, kEntryCount)) {
+    const Bytes encoded = encode_file_monitor_extension(state->token, state->is_dirty);
+    const auto decoded = decode_file_monitor_extension(encoded, kEntryCount);
+    check_property(decoded && decoded->is_dirty == state->is_dirty);
+  }
+}
+
+Bytes make_index_input(const IndexFormat& format) {
   const git::ObjectId id = get_sample_id();
   const Index index{
       .entries = {{"a/b", id},
                   {.path = "c/", .id = id, .mode = git::kModeTree, .skips_worktree = true}},
       .cache_tree = {"", id, 2, {{"a", id, 1}}}};
-  const Bytes file = index.encode(kAlgorithm);
+  const Bytes file = index.encode(kAlgorithm, format);
   return file.substr(0, file.size() - git::get_hash_size(kAlgorithm));
 }
 
@@ -67,7 +90,18 @@ std::vector<FuzzTarget> list_client_targets() {
   const SparseState sparse{selection, selection.directories};
   return {
       {"refspec", Refspec::parse, {"+refs/heads/*:refs/remotes/a/*", "^refs/a/*", "a:tags/b"}},
-      {"git-index", run_index, {make_index_input()}},
+      {"git-index",
+       run_index,
+       {make_index_input({}), make_index_input({.compresses_paths = true,
+                                                .has_end_of_entries = true,
+                                                .has_offset_table = true,
+                                                .file_monitor_token = "token"})}},
+      {"sparse-directory",
+       run_sparse_directory,
+       {git::build_tree({{git::kModeFile, "b", id}, {git::kModeTree, "c", id}})}},
+      {"file-monitor-extension",
+       run_file_monitor_extension,
+       {encode_file_monitor_extension("token", {false, true})}},
       {"packed-refs",
        run_packed_refs,
        {fmt::format("# pack-refs with: peeled sorted \n{0} refs/heads/a\n{0} refs/tags/b\n^{0}\n",

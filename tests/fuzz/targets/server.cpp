@@ -7,6 +7,7 @@
 #include "net/openid_discovery.h"
 #include "net/server/connection.h"
 #include "replication/etcd/workarounds/protobuf.h"
+#include "replication/model/cluster_image.h"
 #include "replication/model/locks.h"
 #include "replication/model/pins.h"
 #include "replication/model/repository_image.h"
@@ -23,6 +24,7 @@
 #include "server/native/history_plan.h"
 #include "server/node/config.h"
 #include "server/push/receive_pack_request.h"
+#include "server/sites/client_address.h"
 #include "server/upload_pack/fetch_request.h"
 #include "util/text.h"
 
@@ -115,6 +117,13 @@ void run_text(ByteView input) {
                  parse_duration(duration));
 }
 
+void run_networks(ByteView input) {
+  const auto [network_text, forwarded_for] = split_arguments(input);
+  const net::IpNetwork network = net::IpNetwork::parse(network_text);
+  check_property(net::IpNetwork::parse(network.to_string()) == network);
+  find_client_address(network.get_first_address(), forwarded_for, {&network, 1});
+}
+
 State make_state() {
   State state;
   const RepositoryId id = CreateRepository{"game"}.apply(state).id;
@@ -139,13 +148,55 @@ void run_command(ByteView input) {
   }
 }
 
+// The records of a backup. A node must be able to use and to back up whatever it has restored.
+void run_cluster_image(ByteView input) {
+  static const State initial_state = make_state();
+  State state = initial_state;
+  RestoreClusterImage{deserialize<ClusterImage>(input)}.apply(state);
+  try {
+    const SiteIndex sites(list_sites(state));
+    deserialize<ClusterImage>(serialize(make_cluster_image(state)));
+  } catch (const Error& error) {
+    throw Error(ErrorCode::internal, "a restored record is unusable: {}", error.what());
+  }
+}
+
+ChangeSite make_site_change() {
+  ChangeSite command;
+  command.change.set_name("farm");
+  command.change.add_networks("10.1.0.0/16");
+  command.change.add_networks("fd00::/8");
+  return command;
+}
+
+ChangeUser make_user_change() {
+  ChangeUser command;
+  command.change.set_identity("bob");
+  return command;
+}
+
+Bytes make_cluster_image_input() {
+  State state = make_state();
+  make_site_change().apply(state);
+  make_user_change().apply(state);
+  ChangeGroup group;
+  group.change.set_name("artists");
+  group.change.set_creates_group(true);
+  group.change.add_added_members("oidc:art");
+  group.apply(state);
+  const Grant grant{get_repository(state, "game").id, Scope::write};
+  CreateToken{{.id = "token", .identity = "ada", .grants = {grant}}}.apply(state);
+  return serialize(make_cluster_image(state));
+}
+
 std::vector<Bytes> make_commands() {
   const State state = make_state();
   const RepositoryId id = get_repository(state, "game").id;
   return {encode_command(
               UpdateRefs{.repository_id = id, .updates = {{"refs/heads/a", get_sample_id(), {}}}}),
           encode_command(RestoreRepository{get_repository(state, "empty").id,
-                                           make_repository_image(state, id)})};
+                                           make_repository_image(state, id)}),
+          encode_command(make_site_change()), encode_command(make_user_change())};
 }
 
 Bytes make_push_request() {
@@ -192,6 +243,11 @@ std::vector<FuzzTarget> list_server_targets() {
        {R"({"issuer": "i", "jwks_uri": "https://example.com/keys"})"}},
       {"log-entry", decode_entry, {encode_entry(1, split_request({}, "command"))}},
       {"log-command", run_command, make_commands()},
+      {"cluster-image", run_cluster_image, {make_cluster_image_input()}},
+      {"networks",
+       run_networks,
+       {"10.1.0.0/16\0"
+        "fd00::1, 10.1.0.5"s}},
       {"state-snapshot", decode_snapshot, {encode_snapshot(make_state())}},
       {"protobuf",
        [](ByteView input) { ProtobufMessage(input).get_message(3).get_integer(2); },

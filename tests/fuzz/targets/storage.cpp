@@ -4,6 +4,7 @@
 #include "git/delta.h"
 #include "git/delta_resolver.h"
 #include "graph/index/index_block.h"
+#include "graph/index/path_block.h"
 #include "graph/object_selection.h"
 #include "storage/ingest/ingested_pack.h"
 #include "support/object_fixture.h"
@@ -119,10 +120,15 @@ Bytes make_segment_input() {
   return input;
 }
 
-FuzzTarget make_index_block_target() {
-  const auto repository = std::make_shared<ObjectFixture>();
+std::shared_ptr<ObjectFixture> make_two_commits() {
+  auto repository = std::make_shared<ObjectFixture>();
   const ObjectId root = repository->add_commit(repository->add_tree({{"a/b", "1"}}));
   repository->add_commit(repository->add_tree({{"a/b", "2"}, {"c", "1"}}), {root});
+  return repository;
+}
+
+FuzzTarget make_index_block_target() {
+  const auto repository = make_two_commits();
   const storage::ObjectReader reader = repository->open_reader();
   graph::HistoryIndex index(repository->directory.get_path() / "history-index");
   index.update(reader);
@@ -144,6 +150,41 @@ FuzzTarget make_index_block_target() {
           {graph::IndexBlock::encode(reader, index.get_paths(), index.get_graph(), range)}};
 }
 
+// The input is the file that a new node copies from a voter.
+FuzzTarget make_history_index_target() {
+  const auto repository = make_two_commits();
+  const storage::ObjectReader reader = repository->open_reader();
+  const Path seed_path = repository->directory.get_path() / "seed";
+  graph::HistoryIndex seed_index(repository->directory.get_path() / "history-index");
+  seed_index.update(reader);
+  graph::IndexFile(seed_path).save(reader, seed_index.get_paths(), seed_index.get_graph());
+  const auto run = [repository, reader](ByteView input) {
+    graph::HistoryIndex index(write_temporary_file("history-index", input));
+    graph::SelectionRequest request;
+    for (const Ordinal commit : reader.list_objects(ObjectType::commit)) {
+      request.wants.push_back(commit);
+    }
+    graph::select_objects(reader, index, request);
+    index.is_ancestor(reader, request.wants.front(), request.wants.back());
+  };
+  return {"history-index", run, {read_file(seed_path)}};
+}
+
+void run_path_block(ByteView input) {
+  const File file = File::open(write_temporary_file("path-index", input), OpenMode::read);
+  std::vector<ObjectId> commits;
+  if (const auto block = graph::PathBlock::read(file, 0, kAlgorithm, commits)) {
+    for (uint64_t bucket_index = 0; bucket_index < 4; ++bucket_index) {
+      block->find_commits(file, bucket_index << 32);
+    }
+  }
+}
+
+Bytes make_path_block() {
+  const std::vector<graph::CommitPathKeys> commits = {{get_sample_id(), {0, 1 << 20}}};
+  return graph::PathBlock::encode(commits);
+}
+
 }  // namespace
 
 std::vector<FuzzTarget> list_storage_targets() {
@@ -152,6 +193,8 @@ std::vector<FuzzTarget> list_storage_targets() {
       {"history-slice", run_history_slice, {make_pack_input()}},
       {"segment", run_segment, {make_segment_input()}},
       make_index_block_target(),
+      make_history_index_target(),
+      {"path-block", run_path_block, {make_path_block()}},
   };
 }
 
