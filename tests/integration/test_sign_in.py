@@ -291,8 +291,8 @@ def test_mount_renews_its_token(machine, daemon):
 
 def test_follower_renews_its_token(studio, machine, daemon, git):
     machine.log_in_and_clone("--follow=followed/*")
+    token = machine.get_token()  # The follower may renew it as soon as it is revoked.
     machine.revoke_token()
-    token = machine.get_token()
     source = git.init(machine.directory / "source")
     url = studio.get_url("game", studio.admin_token)
 
