@@ -12,7 +12,8 @@ USES_TMPFS=1
 configure_git core.compression=0 weir.cacheSize=0 weir.retryTimeout=5s
 REF_TIMEOUT_SECONDS=20
 read_etcd_status() { curl -s -d '{}' http://127.0.0.1:$((PORT + 40 + ${1#voter}))/v3/maintenance/status | grep -oP "\"$2\":\"?\\K[^\",]+"; } # NODE FIELD
-read_refs() { curl -s -m 5 "${URL[$1]}/game.git/info/refs?service=git-upload-pack&n=[1-30]" >/dev/null; }                                # NODE
+# The deletion of an absent key is a Raft entry that changes no data, and that an alarm does not refuse.
+add_raft_entries() { curl -s -m 5 -d '{"key": "YWJzZW50"}' "http://127.0.0.1:$((PORT + 40 + ${1#voter}))/v3/kv/deleterange?n=[1-30]" >/dev/null; } # NODE
 restart_with_quota() { stop_node $1 && echo "etcd.quota = '$2'" >>$WORK/$1.toml && start_node $1; } # NODE QUOTA
 has_raft_index() { (($(read_etcd_status $leader raftIndex) >= $1)); } # MIN_INDEX
 has_raft_snapshot() { compgen -G "$WORK/$leader/etcd/member/snap/*.snap" >/dev/null; }
@@ -32,7 +33,7 @@ for index in {1..6000}; do echo "$base refs/tags/$long_name/$long_name/$long_nam
 git push -q ${URL[$leader]}/tags.git 'refs/tags/*:refs/tags/*' || fail_setup "the push of the tags failed"
 rm .git/packed-refs
 until has_raft_index 4100; do
-  for name in voter1 voter2 voter3; do read_refs $name & done
+  for name in voter1 voter2 voter3; do add_raft_entries $name & done
   wait
 done
 # The database has 4.5 MiB. With under 1/16 of its quota free, the writer proposes appends but does not clear the alarm.
@@ -45,7 +46,7 @@ wait_until 20 get_ref $full main
 start_process appender python3 $HELPERS/append_entries.py ${URL[$full]} 1
 wait_until 10 read_etcd_status $writer errors || report_missed_race "no alarm"
 has_raft_index 4750 && report_missed_race "the alarm came too late"
-until has_raft_index 4750; do read_refs $writer; done
+until has_raft_index 4750; do add_raft_entries $writer; done
 start_process pusher git push -q ${URL[$writer]}/game.git "$(get_ref $writer next):refs/heads/topic"
 # After the snapshot, no voter may raise the alarm again, since the replay would repeat that.
 wait_until 5 has_raft_index 4930

@@ -26,14 +26,16 @@ has_received_pack_bytes() { [ -n "$(find $WORK/clone.git/objects/pack -size +3M)
 wait_until 60 has_received_pack_bytes || fail_setup "the clone did not begin: $(cat $WORK/clone.out)"
 ! has_metric edge1 weir_edge_read_through_requests_total 0 || fail_setup "the edge did not read through a voter"
 if ! is_control; then
+  limit_download_rate edge1 1mbit # The clone must outlast the merge.
   git checkout -q -b other
   for index in 1 2 3; do
     commit_random_file other$index 3000000
     git push -q $REMOTE other || fail_setup "a push failed"
   done
   has_merged() { find $WORK/cluster/voter1/data/repositories -name "*.segment" -size +20M | grep -qvxF -f $WORK/segments; }
-  wait_until 20 has_merged || fail_setup "no merge"
+  wait_until 60 has_merged || fail_setup "no merge"
   sleep 1
+  limit_download_rate edge1 20mbit
 fi
 victim=voter1
 for name in voter2 voter3; do (($(read_metric $name weir_repository_sent_bytes_total) > $(read_metric $victim weir_repository_sent_bytes_total))) && victim=$name; done
