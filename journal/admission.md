@@ -77,6 +77,39 @@ The machine allows a node 9,000 connections. Above 7,875 it closes those that st
 - **No waiter, nothing to decide.** At a storm's start, responses that wait for a peer release their slots, so one voter had admitted 188. Its next probe raised the limit above that, the queue was empty, and the window
   stood still. That voter sent 120 to 150 responses at once to the end, and its clients saw no queue and opened more connections. Now a probe is always judged, and an unused limit decays.
 
+## A machine's agents, and small syncs
+[On 200 machines](storm-table.md#what-binds-now) p99 was 1.40 times the links' time, although the last download ended at 1.16. The 15 agents of a machine start within a fraction of a second, so they were neighbours in
+every queue, and the last machines had 15 trees to write at once. A plan got only every 16th slot, so each of a sync's first requests waited 15 to 25 s. So would those of a developer's small sync.
+
+`StormSimulation` runs the real scheduler and window for 3,000 agents on 200 two-core machines, with the CPU times of that run and three links of 575 MB/s. With the old order it gives 1.25 to 1.37, near the real figure.
+Cells are p99 over the links' time for three seeds. The last column is another traffic: 3,000 machines with one agent each, which arrive at the links' full rate.
+
+| Order of large transfers | Machines start within 1 s | Within 5 s | Within 30 s | Steady arrivals: p99, s |
+|---|---|---|---|---|
+| By the sync's start | 1.25 to 1.33 | 1.32 to 1.37 | 1.19 to 1.24 | 10 to 13 |
+| The start plus a random delay of up to 2 s | 1.13 to 1.16 | 1.20 to 1.29 | 1.18 to 1.23 | 10 to 13 |
+| **Up to 10 s** | **1.09 to 1.10** | **1.11 to 1.13** | **1.09 to 1.13** | **14 to 16** |
+| Up to 30 s | 1.09 | 1.09 to 1.11 | 1.01 to 1.06 | 18 to 24 |
+| Up to 60 s | 1.09 to 1.10 | 1.08 | 0.98 to 1.01 | 23 to 31 |
+| The start plus 1 s for each earlier agent of the machine | 1.08 | 1.07 | 1.01 to 1.07 | 10 to 13 |
+
+With 10 s, p50 is 0.51 to 0.56 of p99. The last row is the best, but the simulation knows each agent's machine, and a node does not: containers have addresses of their own, an office behind one address would be
+delayed as one machine, and the nodes would have to agree on each agent's rank. A hash of the start needs no state. It costs steady traffic a third of its p99 at the links' full rate, and 0 to 22% at 88% of it.
+
+Serving small transfers first changes no cell by more than 0.01. A small sync in the middle of the storm takes 0.8 s with it, all of which is its own computation, and 86 to 98 s without.
+The client marks them, since it knows a transfer's size from its plan. A quantum of bytes for every sync would have ended all agents of a storm of 3 MB each late.
+
+What is left is the start, in which all 15 agents plan at once and the links idle for about 4 s, and the last agent's own files.
+
+**On processes.** One voter with 2 to 4 slots, behind `tc` at 450 Mbit/s, and 30 real `--agent` workspaces of 12 MB each on three cores, ten to a core. The cores started 0.4 s apart. Three alternating pairs, at a load average of 120:
+
+| | Last agent over the link's 6.4 s | A small sync in the storm, s |
+|---|---|---|
+| Before | 1.38, 1.40, 1.44 | 1.8, 2.0, 1.9 |
+| After | 1.26, 1.24, 1.20 | 0.27, 0.26, 0.17 |
+
+At 200 Mbit/s, where the cores matter less, one pair gave 1.13 and 1.09, and 5.6 and 0.22 s.
+
 ## Not done
 - Not measured: real machines, bundle pieces, distant clients, and a storm of stock Git. The rule for distant clients has no test.
 - Stock Git and requests above 64 KiB wait on a thread, and so does a queued TLS handshake.

@@ -15,5 +15,10 @@ inline constexpr std::string_view kSyncAgeHeader = "Weir-Refusal-Age-Ms";
 // In a request: that start on the client's wall clock, in microseconds since 1970. Unlike the age,
 // it is equal in all requests of a sync, so every node orders the syncs of a storm alike.
 inline constexpr std::string_view kSyncStartHeader = "Weir-Sync-Start";
+// In a request: whether it is one of the few of a small transfer, such as a plan, or one of the
+// many of a large one. A node serves the former first.
+inline constexpr std::string_view kTransferSizeHeader = "Weir-Transfer-Size";
+inline constexpr std::string_view kSmallTransferValue = "small";
+inline constexpr std::string_view kLargeTransferValue = "large";
 
 }  // namespace weir::net

@@ -246,11 +246,13 @@ def test_queued_syncs_hold_no_thread_and_learn_their_positions(start_cluster, op
     wait_until(lambda: node.get_metric("weir_admitted_requests"), "a clone is admitted")
     start_microseconds = time.time_ns() // 1000
     connections = []
-    for position in (3, 2, 1):
+    # From the last position to the first.
+    for start_seconds, size in [(4, "large"), (3, ""), (2, ""), (1, ""), (5, "small")]:
         headers = {
             "Weir-Accept-Delay": 2,
             "Weir-Refusal-Age-Ms": 0,
-            "Weir-Sync-Start": start_microseconds + 1_000_000 * position,
+            "Weir-Sync-Start": start_microseconds + 1_000_000 * start_seconds,
+            **({"Weir-Transfer-Size": size} if size else {}),
         }
         request = encode_request(f"{url}/weir/v1/bundle-plan", body, headers)
         connections[:0] = open_connections(node, 1, request)
@@ -258,7 +260,7 @@ def test_queued_syncs_hold_no_thread_and_learn_their_positions(start_cluster, op
     for position, response in enumerate(responses, 1):
         while (line := response.readline()) != b"queued %d\n" % position:
             assert line == b"\n" or line.startswith(b"queued "), line
-    assert node.get_metric("weir_http_suspended_requests") == 3
+    assert node.get_metric("weir_http_suspended_requests") == 5
 
     clone.close()
     for response in responses:

@@ -7,6 +7,7 @@
 #include "client/transport/hedge.h"
 #include "client/transport/retry_policy.h"
 #include "client/transport/transfer_turn.h"
+#include "net/queue_progress.h"
 #include "net/write_outcome.h"
 #include "wire/protocol.h"
 
@@ -22,8 +23,6 @@ constexpr Milliseconds kMinDownloadStallTimeout = std::chrono::seconds(5);
 constexpr Milliseconds kMinSilentNodeTimeout = std::chrono::seconds(1);
 constexpr Milliseconds kStreamStallTimeout = std::chrono::seconds(10);
 
-constexpr Milliseconds kOverloadedPenalty = std::chrono::seconds(1);
-constexpr Milliseconds kFailurePenalty = std::chrono::seconds(15);
 constexpr Milliseconds kRecentContactPeriod = std::chrono::minutes(1);
 // A near node's kernel answers at once, so the first one of several gets little time.
 constexpr Milliseconds kFirstChoiceConnectTimeout{500};
@@ -31,7 +30,6 @@ constexpr Milliseconds kFirstChoiceConnectTimeout{500};
 // busy node adds to the time.
 constexpr Milliseconds kMaxNearRoundTripTime{15};
 constexpr Milliseconds kMaxBusyNearRoundTripTime{60};
-constexpr size_t kRoundTripSampleCount = 256;
 constexpr int kMaxRedirectCount = 20;
 // For the connection, and again for the response. Each write waits this long for a silent entry
 // node.
@@ -60,72 +58,6 @@ struct Remote::DownloadState {
   bool is_bulk = false;
   bool waits_for_site = false;  // Many clients may need its bytes, which should cross a link once.
 };
-
-void Remote::State::mark_failed(NodeIndex node, ErrorCode code) {
-  nodes.mark_unhealthy(node, code == ErrorCode::overloaded ? kOverloadedPenalty : kFailurePenalty);
-  if (code != ErrorCode::overloaded) {
-    nodes.remove_bulk_limit(node);
-  }
-  if (code == ErrorCode::unavailable) {
-    directory.record_failure(node);
-  }
-}
-
-std::vector<NodeIndex> Remote::State::list_other_site_nodes() const {
-  const std::vector<NodeIndex> site_nodes = directory.get_site_nodes().get_nodes();
-  std::vector<NodeIndex> others;
-  for (NodeIndex node = 0; !site_nodes.empty() && node < nodes.get_count(); ++node) {
-    if (std::ranges::count(site_nodes, node) == 0) {
-      others.push_back(node);
-    }
-  }
-  return others;
-}
-
-void Remote::State::record_round_trip_time(Clock::duration time) {
-  const std::scoped_lock lock(round_trip_mutex);
-  round_trip_times.push_back(time);
-  if (round_trip_times.size() > kRoundTripSampleCount) {
-    round_trip_times.pop_front();
-  }
-}
-
-void Remote::State::set_silent(NodeIndex node, bool is_silent) {
-  const std::scoped_lock lock(silence_mutex);
-  if (is_silent) {
-    silence_times[node] = Clock::now();
-  } else {
-    silence_times.erase(node);
-  }
-}
-
-std::vector<NodeIndex> Remote::State::list_silent_nodes(Clock::time_point start_time) {
-  const std::scoped_lock lock(silence_mutex);
-  std::vector<NodeIndex> silent_nodes;
-  for (const auto& [node, time] : silence_times) {
-    if (time >= start_time) {
-      silent_nodes.push_back(node);
-    }
-  }
-  return silent_nodes;
-}
-
-std::stop_token Remote::State::get_redirect_token() {
-  const std::scoped_lock lock(redirect_mutex);
-  return redirect_source.get_token();
-}
-
-void Remote::State::follow_redirect(const Attempt& attempt) {
-  const std::scoped_lock lock(redirect_mutex);
-  if (attempt.get_redirect_token().stop_requested()) {
-    return;  // Another request has followed one since the attempt began.
-  }
-  std::exchange(redirect_source, {}).request_stop();
-  directory.follow_redirect(*attempt.get_redirect_url());
-  if (net::Authenticator* authenticator = options.http.authenticator.get()) {
-    authenticator->handle_redirect(*attempt.get_redirect_url());
-  }
-}
 
 Remote::Remote(std::string url, RemoteOptions options)
     : state_(std::make_shared<State>(std::move(url), std::move(options))) {}
@@ -202,19 +134,22 @@ void Remote::verify_entry_history() {
 
 void Remote::download(const RemoteRequest& request, Bytes& buffer,
                       absl::FunctionRef<void(ByteView)> accept) {
+  const bool is_bulk = request.is_bulk || is_large_transfer_;
+  RemoteRequest sized_request = request;
+  sized_request.headers.set(net::kTransferSizeHeader,
+                            is_bulk ? net::kLargeTransferValue : net::kSmallTransferValue);
   // A repetition waits on any node, since the others may be unreachable.
   std::optional<RemoteRequest> first_request;
   if (request.prefers_current_node && state_->nodes.get_count() > 1) {
-    first_request.emplace(request).headers.set(wire::kIfCurrentHeader, "1");
+    first_request.emplace(sized_request).headers.set(wire::kIfCurrentHeader, "1");
   }
   TransferTurn turn(queue_.get());
-  const bool is_bulk = request.is_bulk || is_large_transfer_;
   const DownloadState download{turn, state_->sync_timer.begin_download({}), is_bulk,
                                /*waits_for_site=*/is_bulk || request.affinity};
   const absl::Cleanup end_download = [&] { state_->sync_timer.end_download(Clock::now()); };
   const auto receive = [&](Attempt& attempt) {
     const std::optional<RemoteRequest> conditional = std::exchange(first_request, std::nullopt);
-    receive_hedged(conditional ? *conditional : request, attempt,
+    receive_hedged(conditional ? *conditional : sized_request, attempt,
                    /*is_spread=*/request.affinity && !turn.is_held(), buffer);
     if (request.affinity) {
       state_->hedge_policy.record_slice(Clock::now() - attempt.get_start_time());
@@ -316,7 +251,7 @@ void Remote::run_operation(absl::FunctionRef<void(bool is_repeated)> operation,
 void Remote::avoid_preferred_node() {
   const NodeIndex node = *state_->nodes.acquire(std::nullopt, {});
   state_->nodes.release(node);
-  state_->nodes.mark_unhealthy(node, kFailurePenalty);
+  state_->nodes.mark_unhealthy(node, State::kFailurePenalty);
   state_->directory.leave_site(node);
 }
 

@@ -13,6 +13,8 @@ namespace weir::client {
 
 // What the copies of a Remote share. Thread-safe.
 struct Remote::State {
+  static constexpr Milliseconds kFailurePenalty = std::chrono::seconds(15);
+
   State(std::string repository_url, RemoteOptions remote_options)
       : url(std::move(repository_url)),
         options(std::move(remote_options)),

@@ -97,6 +97,7 @@ std::unique_ptr<AdmissionQueue::Entry> AdmissionQueue::add_entry(const Requester
         scheduler_.add(entry->id_, requester.identity,
                        {.start_time = requester.start_time,
                         .has_stated_age = requester.has_stated_age,
+                        .is_small_transfer = requester.is_small_transfer,
                         .is_received = requester.is_received(),
                         .holds_thread = options.holds_thread,
                         .can_retry = policy.deadline != Deadline::max(),

@@ -18,11 +18,18 @@ struct Requester {
   const OutageHandler* outage_handler = nullptr;  // Likewise.
   Clock::time_point start_time = Clock::now();    // Of the sync that the request belongs to.
   bool has_stated_age = false;                    // Whether its client gave `start_time`.
+  bool is_small_transfer = false;                 // As stated by its client.
 
   bool is_received() const { return body == nullptr || body->is_received(); }
   // Whether its upload has stalled for two seconds or more, so that it may be evicted.
   bool is_upload_stalled() const;
 };
+
+// The agents of one machine begin their syncs together. In the order of their starts they would get
+// their bytes together too, and then wait for the machine's cores. So a large transfer is queued as
+// if its sync had begun later, by the returned duration. It is pseudo-random and equal on all
+// nodes. `start_us` is the value of net::kSyncStartHeader.
+Clock::duration compute_large_transfer_delay(uint64_t start_us);
 
 // The part of `limit` that one identity may hold. It is large, since a whole fleet of build agents
 // may share one token.

@@ -2,10 +2,10 @@
 // clock and no I/O, and each decision takes logarithmic time.
 //
 // A free slot goes to the identity that holds the fewest, then to a request that has arrived whole,
-// and then to the one whose sync began first. Syncs therefore finish in order, and a later one uses
-// the slots that earlier ones leave free. Every kAgingInterval-th slot goes to the whole request
-// that has waited longest instead, so neither long syncs nor false ages starve it. No identity
-// holds more than its share of the slots.
+// then to one of a small transfer, and then to the one whose sync began first. Syncs therefore
+// finish in order, and a later one uses the slots that earlier ones leave free. Every
+// kAgingInterval-th slot goes to the whole request that has waited longest instead, so neither long
+// syncs nor false ages starve it. No identity holds more than its share of the slots.
 //
 // Only the waiters that hold a thread count towards `max_queued_count`. Past it, a new one
 // displaces one of an identity that has more of them or, if it has arrived whole, one that has not.
@@ -43,6 +43,7 @@ class SlotScheduler {
   struct Arrival {
     Clock::time_point start_time;  // Of the sync that the request belongs to.
     bool has_stated_age = false;
+    bool is_small_transfer = false;
     bool is_received = true;
     bool holds_thread = true;
     bool can_retry = true;        // Whether its client repeats a refused request.
@@ -80,8 +81,8 @@ class SlotScheduler {
   // Calls `visit` with the id of each waiter, in the order of their syncs.
   template <typename Visit>
   void visit_waiters(Visit visit) const {
-    for (const auto& [is_upload, start_time, id] : waiters_) {
-      visit(id);
+    for (const OrderKey& key : waiters_) {
+      visit(std::get<RequestId>(key));
     }
   }
 
@@ -90,8 +91,9 @@ class SlotScheduler {
   size_t get_queued_count() const { return waiters_.size(); }
 
  private:
-  // In these keys, the bool is true for a request that has not arrived whole.
-  using OrderKey = std::tuple<bool, Clock::time_point, RequestId>;
+  // In these keys, the first bool is true for a request that has not arrived whole, and the second
+  // is false for one of a small transfer.
+  using OrderKey = std::tuple<bool, bool, Clock::time_point, RequestId>;
   using ArrivalKey = std::pair<bool, RequestId>;
 
   struct Identity;
@@ -120,7 +122,7 @@ class SlotScheduler {
   };
 
   static OrderKey make_order_key(RequestId id, const Arrival& arrival) {
-    return {!arrival.is_received, arrival.start_time, id};
+    return {!arrival.is_received, !arrival.is_small_transfer, arrival.start_time, id};
   }
 
   std::pair<const std::string, Identity>& find_or_add_identity(const std::string& name);

@@ -54,6 +54,14 @@ TEST_F(SlotSchedulerTest, ServesWholeRequestsInTheOrderOfTheirSyncs) {
   EXPECT_THAT(serve_queue(holder), ElementsAre(old, young, upload));
 }
 
+TEST_F(SlotSchedulerTest, ServesSmallTransfersFirstAndInTheOrderOfTheirSyncs) {
+  const RequestId holder = add("ci");
+  const RequestId large = add("ci", {.start_time = kStart});
+  const RequestId young = add("ci", {.start_time = kStart + 2h, .is_small_transfer = true});
+  const RequestId old = add("ci", {.start_time = kStart + 1h, .is_small_transfer = true});
+  EXPECT_THAT(serve_queue(holder), ElementsAre(old, young, large));
+}
+
 TEST_F(SlotSchedulerTest, AFreeSlotGoesToTheIdentityThatHoldsTheFewest) {
   const RequestId holder = add("ci");
   add("ci");

@@ -137,6 +137,24 @@ TEST(RemoteTest, ASmallTransferUsesOneConnectionToOneNode) {
   EXPECT_EQ(other.get_request_count(), 0);
 }
 
+TEST(RemoteTest, ADownloadStatesTheSizeOfItsTransfer) {
+  const net::HttpServer server({.address = {"127.0.0.1", 0}}, [](net::Request& request,
+                                                                 net::Response& response) {
+    response.send(wire::kContentType, request.headers.find(net::kTransferSizeHeader).value_or(""));
+  });
+  const Remote remote(fmt::format("http://127.0.0.1:{}/game.git", server.get_port()),
+                      make_direct_options());
+  const auto download = [](Remote transfer, bool is_bulk) {
+    Bytes buffer;
+    transfer.download({.endpoint = "slice", .is_bulk = is_bulk}, buffer, [](ByteView) {});
+    return buffer;
+  };
+  EXPECT_EQ(download(remote, /*is_bulk=*/false), "small");
+  EXPECT_EQ(download(remote, /*is_bulk=*/true), "large");
+  EXPECT_EQ(download(remote.for_transfer(/*is_small=*/true), /*is_bulk=*/false), "small");
+  EXPECT_EQ(download(remote.for_transfer(/*is_small=*/false), /*is_bulk=*/false), "large");
+}
+
 TEST(RemoteTest, TheDownloadsOfALargeTransferTakeTurnsAfterRefusals) {
   constexpr size_t kThreadCount = 8;
   // Each download is refused twice, and so is serial by the time at which it is answered.
