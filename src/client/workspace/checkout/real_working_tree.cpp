@@ -1,6 +1,9 @@
 #include "client/workspace/checkout/real_working_tree.h"
 
 #include "client/workspace/checkout/checkout.h"
+#include "client/workspace/checkout/intent.h"
+#include "client/workspace/checkout/preparation.h"
+#include "client/workspace/files/index_edits.h"
 #include "client/workspace/files/untracked_files.h"
 #include "client/workspace/index/encoded_index.h"
 
@@ -16,6 +19,7 @@ CheckoutResult RealWorkingTree::check_out(const CheckoutTarget& target,
     } catch (const Error& error) {
       fetcher_.get_progress().warn(
           fmt::format("abandoning the interrupted checkout: {}", error.what()));
+      clear_all_stat_data(repository_);
     }
   }
   CheckoutResult result = client::check_out(repository_, fetcher_, target, options);
@@ -31,6 +35,10 @@ CheckoutResult RealWorkingTree::check_out(const CheckoutTarget& target,
 }
 
 void RealWorkingTree::complete_interrupted_checkout() {
+  if (const std::optional<CheckoutIntent> intent = read_intent(repository_.get_directory());
+      intent && !is_intent_current(repository_, *intent)) {
+    clear_all_stat_data(repository_);  // The next call gives that checkout up.
+  }
   client::complete_interrupted_checkout(repository_, fetcher_);
 }
 

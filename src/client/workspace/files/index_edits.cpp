@@ -78,6 +78,33 @@ void edit_index(LocalRepository& repository,
   index.replace_file(repository.get_directory(), repository.get_index_path());
 }
 
+void clear_all_stat_data(LocalRepository& repository) {
+  const DeferredSignals deferred_signals;
+  LockSet lock(repository.get_directory());
+  lock.acquire(repository.get_index_path());
+  EncodedIndex index;
+  try {
+    index = EncodedIndex::read(repository.get_index_path(), repository.get_algorithm());
+    index.verify_checksum();
+  } catch (const Error& error) {
+    if (error.get_code() == ErrorCode::io_failure) {
+      throw;
+    }
+    return;
+  }
+  if (index.records.empty()) {
+    return;
+  }
+  std::pmr::memory_resource& memory = index.add_memory();
+  for (IndexRecord& record : index.records) {
+    record = IndexRecord::create(record.decode(), memory);
+    record.set_stat({});
+  }
+  index.format.file_monitor_token.clear();
+  index.configure_format(repository.get_config());
+  index.replace_file(repository.get_directory(), repository.get_index_path());
+}
+
 void check_outside_sparse_directories(const EncodedIndex& index, std::string_view path) {
   for (auto prefix = get_parent_prefix(path); !prefix.empty(); prefix = get_parent_prefix(prefix)) {
     if (index.find(prefix) != nullptr) {

@@ -22,6 +22,11 @@ using IndexEdits = std::map<std::string, std::optional<IndexEntry>>;
 void edit_index(LocalRepository& repository,
                 absl::FunctionRef<IndexEdits(const EncodedIndex&)> choose_edits);
 
+// Makes Git and Weir read every file again, durably. Call it before an interrupted checkout is
+// given up: after a power loss, a file that it overwrote can have the new bytes and the old times.
+// An index that is absent or damaged proves nothing, and stays as it is.
+void clear_all_stat_data(LocalRepository& repository);
+
 // Throws conflict if `path` is below a directory that `index` has as one entry.
 void check_outside_sparse_directories(const EncodedIndex& index, std::string_view path);
 
