@@ -98,6 +98,13 @@ def test_edited_file_is_not_taken_for_its_blob(origin, commits):
     assert (agent.path / "src/large").read_bytes() == large
 
 
+def test_verify_accepts_files_whose_conversion_is_irreversible(origin):
+    files = {".gitattributes": "*.txt text eol=crlf\n*.c ident\n"}
+    origin.commit(files | {"mixed.txt": "a\r\nb\n", "expanded.c": "$Id: other $\n$Id$\n"})
+    agent = origin.clone("--agent")
+    agent.run_weir("verify", "--clean")
+
+
 @pytest.mark.parametrize(
     "option,expected_filter", [("--virtual", "tree:0"), ("--follow=main", "blob:none")]
 )

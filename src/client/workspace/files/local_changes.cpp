@@ -168,6 +168,28 @@ class FileScanner {
     }
   }
 
+  // A conversion may be irreversible, as for mixed line endings. Only the blob then shows that the
+  // file is intact, so this fetches the absent blobs of such files and compares those again.
+  void compare_with_absent_blobs(ObjectFetcher& fetcher, const EncodedIndex& index) {
+    std::vector<IndexRecord> records;
+    std::vector<RequestedBlob> blobs;
+    for (const std::string& path : std::exchange(damaged_, {})) {
+      const IndexRecord* record = index.find(path);
+      if (record != nullptr && checkout_attributes_.get_conversion(path).may_change_blob() &&
+          !tree_.objects.contains(record->get_id())) {
+        records.push_back(*record);
+        blobs.push_back({record->get_id()});
+      } else {
+        damaged_.push_back(path);
+      }
+    }
+    if (!blobs.empty()) {
+      fetcher.fetch_objects(blobs);
+      std::ranges::sort(records, {}, &IndexRecord::get_path);
+      compare_files(records);
+    }
+  }
+
   LocalChanges get_changes() const {
     return {.modified = sort_paths(modified_),
             .deleted = sort_paths(deleted_),
@@ -249,6 +271,7 @@ LocalChanges find_local_changes(LocalRepository& repository, ObjectFetcher& fetc
   } else {
     scanner.scan(objects, index.records);
   }
+  scanner.compare_with_absent_blobs(fetcher, index);
   LocalChanges changes = scanner.get_changes();
   changes.file_count = std::ranges::count_if(index.records, [](const IndexRecord& record) {
     return !record.skips_worktree() && !record.is_unmerged();
