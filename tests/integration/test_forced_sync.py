@@ -433,6 +433,16 @@ def test_verify_clean_reports_directories_that_git_cannot_read(origin, path, exi
     assert (f"no access: {path}/" in result.stderr) == (exit_code == 3)
 
 
+def test_forced_sync_replaces_a_large_file_that_cannot_be_read(origin):
+    content = bytes(9 << 20)
+    origin.commit({"large": content})
+    agent = origin.clone("--agent")
+    commit = origin.commit({"large": content + b"more"})
+    (agent.path / "large").chmod(0)
+    run_without_capabilities(agent, "sync", "--force", commit)
+    origin.check_workspace(agent, commit)
+
+
 def test_reflog_does_not_call_a_forced_reset_a_fast_forward(origin):
     commit = origin.commit({"file": "1"})
     workspace = origin.clone()

@@ -30,7 +30,7 @@ std::optional<File> open_regular_file(const Directory& root, std::string_view pa
   const std::optional<Directory> directory = root.open_below(get_parent_prefix(path));
   const std::string name(get_base_name(path));
   const auto status = directory ? directory->get_status(name.c_str()) : std::nullopt;
-  return status && status->is_regular_file() ? directory->open_file(name.c_str(), OpenMode::read)
+  return status && status->is_regular_file() ? directory->try_open_for_reading(name.c_str())
                                              : std::nullopt;
 }
 

@@ -8,7 +8,7 @@
 
 namespace weir::client {
 
-// Opens the file at `path` if it is a regular one, as a source of a large blob's chunks.
+// Opens the file at `path` if it is regular and readable, as a source of a large blob's chunks.
 std::optional<File> open_regular_file(const Directory& root, std::string_view path);
 
 // Offers the checked-out files as bases, and receives large blobs into unnamed files. `changes` are
