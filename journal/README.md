@@ -88,6 +88,7 @@ later one supersedes says so at its top.
 - [What a sync costs an agent](agent-cost.md)
 - [An agent's single pass](single-pass.md)
 - [What an agent adds to the floor](agent-critical-path.md)
+- [An agent against the floor, call by call](agent-floor-gap.md)
 - [Waiting for the disk](file-flush.md)
 - [The build agent's workspace](agent-workspace.md)
 - [The platform layer](platform.md)

@@ -1,9 +1,11 @@
 #include "platform/direct_writer.h"
 
+#include "platform/page_cache.h"
+
 namespace weir {
 
 DirectWriter::DirectWriter(File& file) : file_(file) {
-  set_direct(true);
+  try_set_direct_io(file_, true);
 }
 
 void DirectWriter::write(ByteView data) {
@@ -19,7 +21,7 @@ void DirectWriter::write(ByteView data) {
 }
 
 void DirectWriter::flush() {
-  set_direct(false);
+  try_set_direct_io(file_, false);
   file_.write({buffer_->bytes.data(), std::exchange(buffered_size_, 0)});
 }
 

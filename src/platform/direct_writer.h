@@ -24,8 +24,6 @@ class DirectWriter final : public Sink {
     std::array<char, kMebibyte> bytes;
   };
 
-  void set_direct(bool is_direct) const;
-
   File& file_;
   const std::unique_ptr<Buffer> buffer_ = std::make_unique_for_overwrite<Buffer>();
   size_t buffered_size_ = 0;

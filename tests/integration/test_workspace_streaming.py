@@ -165,6 +165,31 @@ def test_forced_sync_applies_deltas_to_uncached_files(origin, is_touched):
     origin.check_workspace(workspace, "main")
 
 
+@pytest.mark.parametrize("keeps_blobs", [False, True])
+def test_sync_overwrites_long_uncached_files_in_place(origin, keeps_blobs):
+    generator = random.Random(1)
+    sizes = {"edited": 300_001, "grown": 1 << 20, "shrunk": 2_500_000, "replaced": 700_000}
+    old = {name: generator.randbytes(size) for name, size in sizes.items()}
+    base = origin.commit(old)
+    origin.commit(
+        {
+            "edited": old["edited"][:9000] + b"edit" + old["edited"][9004:],
+            "grown": b"start" + old["grown"] + generator.randbytes(10_000),
+            "shrunk": old["shrunk"][:5000] + old["shrunk"][400_000:],
+            "replaced": generator.randbytes(4096 * 100),
+        }
+    )
+    environment = {} if keeps_blobs else WITHOUT_BLOBS
+    workspace = origin.clone("--revision", base, env=environment)
+    inodes = {name: (workspace.path / name).stat().st_ino for name in old}
+    for name in old:
+        with (workspace.path / name).open("rb") as file:
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    workspace.run_weir("sync", "main", env=environment)
+    assert {name: (workspace.path / name).stat().st_ino for name in old} == inodes
+    origin.check_workspace(workspace, "main")
+
+
 def test_large_and_repeated_blobs_without_a_second_copy(origin):
     large, text = random.Random(1).randbytes(9 << 20), b"line\n" * (2 << 20)
     files = {".gitattributes": "*.txt eol=crlf\n", "a.txt": text, "b": large, "c": large}

@@ -24,6 +24,11 @@ size_t LongBlobBuffers::get_capacity() {
   return std::min(kMaxLongBlobCount, get_core_count());
 }
 
+void LongBlobBuffers::release_unused() {
+  const std::scoped_lock lock(mutex_);
+  unused_.clear();
+}
+
 LongBlobBuffers::Loan::~Loan() {
   if (own_buffers_) {
     const std::scoped_lock lock(pool_.mutex_);

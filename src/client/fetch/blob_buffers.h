@@ -46,6 +46,8 @@ class LongBlobBuffers {
   // The number of long blobs that are built at once.
   static size_t get_capacity();
 
+  void release_unused();
+
  private:
   std::mutex mutex_;
   std::condition_variable returned_;

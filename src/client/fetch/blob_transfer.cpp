@@ -185,21 +185,39 @@ bool BlobTransfer::try_stage_blob(size_t index, Bytes& buffer) {
   return true;
 }
 
+// Long blobs get their share of the cores and no more, since each thread touches buffers of their
+// size. They run beside the short ones, which keep the cores busy while they wait for the disk.
 void BlobTransfer::deliver_staged_blobs() {
   std::vector<size_t> long_indexes;
   std::vector<size_t> short_indexes;
+  uint64_t long_bytes = 0;
+  uint64_t total_bytes = 0;
   for (size_t index = 0; index < staged_chains_.size(); ++index) {
     if (const EntrySpool::Chain& chain = staged_chains_[index]; !chain.empty()) {
-      const bool is_long = std::max(chain.front()->content_size, chain.back()->base_size) >=
-                           LongBlobBuffers::kMinBlobBytes;
+      const uint64_t size = std::max(chain.front()->content_size, chain.back()->base_size);
+      const bool is_long = size >= LongBlobBuffers::kMinBlobBytes;
       (is_long ? long_indexes : short_indexes).push_back(index);
+      long_bytes += is_long ? size : 0;
+      total_bytes += size;
     }
   }
-  deliver_chains(long_indexes, /*blobs_per_task=*/1, LongBlobBuffers::get_capacity());
-  const size_t thread_count = std::min(thread_count_, kDeliveryThreadsPerCore * get_core_count());
-  deliver_chains(short_indexes,
-                 std::clamp<size_t>(kMaxOpenBaseCount / thread_count, 1, kStagedBlobsPerTask),
-                 thread_count);
+  const size_t core_count = get_core_count();
+  const auto deliver_long_blobs = [&] {
+    const size_t core_share = 1 + core_count * long_bytes / total_bytes;
+    deliver_chains(long_indexes, /*blobs_per_task=*/1,
+                   std::min(core_share, LongBlobBuffers::get_capacity()));
+    receiver_.release_long_buffers();
+    release_free_memory();
+  };
+  const auto deliver_short_blobs = [&] {
+    const size_t thread_count = std::min(thread_count_, kDeliveryThreadsPerCore * core_count);
+    deliver_chains(short_indexes,
+                   std::clamp<size_t>(kMaxOpenBaseCount / thread_count, 1, kStagedBlobsPerTask),
+                   thread_count);
+  };
+  const size_t task_count = long_indexes.empty() ? 1 : 2;
+  run_on_threads(task_count, task_count,
+                 [&](size_t task) { task == 0 ? deliver_short_blobs() : deliver_long_blobs(); });
   reset_spool();
 }
 

@@ -32,7 +32,8 @@ git::EntryHeader parse_header(const git::ObjectId& id, ByteView entry) {
   return parse_received([&] { return git::parse_entry_header(id.get_algorithm(), entry); });
 }
 
-// Returns the content or the delta, which may point into `buffers`. `loan` is for those.
+// Returns the content or the delta, which may point into `buffers`. `loan` is for those. A whole
+// object goes to `buffers.base`, which it does not need otherwise, so that `inflated` stays short.
 ByteView inflate_received(const ReceivedEntry& entry, BlobBuffers& buffers,
                           LongBlobBuffers::Loan& loan) {
   if (entry.is_bare_delta) {
@@ -40,8 +41,9 @@ ByteView inflate_received(const ReceivedEntry& entry, BlobBuffers& buffers,
   }
   const git::EntryHeader header = parse_header(entry.id, entry.bytes);
   loan.prepare_buffers(header.inflated_size);
+  Bytes& buffer = header.is_delta() ? buffers.inflated : buffers.base;
   const auto [inflated, entry_size] =
-      parse_received([&] { return inflate_entry(entry.bytes, header, buffers.inflated); });
+      parse_received([&] { return inflate_entry(entry.bytes, header, buffer); });
   if (entry_size != entry.bytes.size()) {
     throw Error(ErrorCode::corruption, "received bytes after the end of object {}", entry.id);
   }

@@ -44,6 +44,8 @@ class RecordReceiver {
   void receive_chain(size_t index, size_t entry_count, ChainReader read_entry, Buffers& buffers);
   // Moves the entries that `buffers` have collected into the packs.
   void flush_run(Buffers& buffers);
+  // Frees the shared buffers of long blobs that no thread is using.
+  void release_long_buffers() { long_buffers_.release_unused(); }
 
   // Counts a blob that was delivered by other means.
   void count_blob(uint64_t size);

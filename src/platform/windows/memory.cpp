@@ -2,7 +2,6 @@
 
 #include <windows.h>
 
-#include "platform/direct_writer.h"
 #include "platform/huge_pages.h"
 #include "platform/mapped_pages.h"
 #include "platform/page_cache.h"
@@ -34,13 +33,15 @@ void release_mapped_pages(ByteView mapping) {
   ::VirtualUnlock(const_cast<char*>(mapping.data()), mapping.size());
 }
 
-bool is_file_uncached(const File& /*file*/) {
+bool is_file_uncached(const File& /*file*/, uint64_t /*offset*/) {
   return false;
 }
 
 void start_reading_file(const File& /*file*/) {}
 
 // Only a handle that was opened for it can bypass the cache.
-void DirectWriter::set_direct(bool /*is_direct*/) const {}
+bool try_set_direct_io(const File& /*file*/, bool /*is_direct*/) {
+  return false;
+}
 
 }  // namespace weir

@@ -23,6 +23,15 @@ constexpr size_t kMinPrefetchedFileCount = 8;
 constexpr size_t kPageBytes = 4 * kKibibyte;
 // The object store may deliver a larger blob in pieces of any size.
 constexpr uint64_t kMaxSingleWriteBytes = kMebibyte;
+// From this size on, an uncached file is read and overwritten past the page cache, at a third of
+// the kernel's CPU time (journal/agent-floor-gap.md).
+constexpr uint64_t kMinDirectBytes = 256 * kKibibyte;
+
+// The probe also starts to read the last page, which a write of part of it needs.
+bool should_bypass_cache(const File& file, const FileChange& change) {
+  return change.disk_stat.size >= kMinDirectBytes &&
+         is_file_uncached(file, change.disk_stat.size - 1);
+}
 
 // Returns the blob if it was kept in memory, whole or as a delta that still fits `old_content`. The
 // result is valid until this thread's next call.
@@ -90,9 +99,18 @@ std::optional<ByteView> FileWriter::read_old_file(const FileChange& change, Byte
   if (!state.old_file) {
     return std::nullopt;
   }
-  state.old_content = read_file_range(*state.old_file, 0, change.disk_stat.size, buffer);
+  state.old_content = read_old_content(*state.old_file, change, buffer);
   state.open_change = &change;
-  return state.old_content;
+  return state.old_content.bytes;
+}
+
+FileWriter::OldContent FileWriter::read_old_content(const File& file, const FileChange& change,
+                                                    Bytes& buffer) {
+  const std::optional<ByteView> content =
+      should_bypass_cache(file, change) ? try_read_directly(file, change.disk_stat.size, buffer)
+                                        : std::nullopt;
+  return {.bytes = content ? *content : read_file_range(file, 0, change.disk_stat.size, buffer),
+          .bypasses_cache = content.has_value()};
 }
 
 void FileWriter::close_old_file() {
@@ -118,7 +136,7 @@ void FileWriter::prefetch_old_files(std::span<const FileChange* const> changes) 
     return;
   }
   for (const FileChange* change : changes) {
-    if (const File* file = open_file(change)) {
+    if (const File* file = change->disk_stat.size < kMinDirectBytes ? open_file(change) : nullptr) {
       start_reading_file(*file);
     }
   }
@@ -257,10 +275,11 @@ void FileWriter::write_change(const Directory& directory, FileChange& change,
     file = directory.try_open_for_reading(change.get_name());
   }
 
-  const ByteView old_content = file && resembles_old_file
-                                   ? read_file_range(*file, 0, change.disk_stat.size, buffer)
-                                   : ByteView();
-  const std::optional<ByteView> blob = restore_blob(change, old_content);
+  const OldContent old_content =
+      file && resembles_old_file
+          ? read_old_content(*file, change, buffer)
+          : OldContent{.bypasses_cache = is_in_place && should_bypass_cache(*file, change)};
+  const std::optional<ByteView> blob = restore_blob(change, old_content.bytes);
   if (is_in_place && blob) {
     rewrite_file(*file, change, old_content, *blob);
   } else if (is_in_place) {
@@ -271,18 +290,22 @@ void FileWriter::write_change(const Directory& directory, FileChange& change,
   }
 }
 
-// One write, so that an interruption ends at a page boundary (partial_write.h).
-void FileWriter::rewrite_file(const File& file, FileChange& change, ByteView old_content,
+// Each write starts at a page boundary, so that an interruption ends at one (partial_write.h).
+void FileWriter::rewrite_file(const File& file, FileChange& change, const OldContent& old_content,
                               ByteView blob) {
   const std::optional<Bytes> converted = git::convert_to_file(
       change.is_converted ? context_.new_attributes.get_conversion(change.get_path())
                           : Conversion(),
       change.new_record->get_id(), blob);
   const ByteView content = converted ? ByteView(*converted) : blob;
-  const auto [begin, end] = find_changed_range(old_content, content);
+  const auto [begin, end] = find_changed_range(old_content.bytes, content);
+  ByteView unwritten = content.substr(begin, end - begin);
+  if (old_content.bypasses_cache) {
+    unwritten = write_pages_directly(file, begin, unwritten, thread_states_.local().direct_buffer);
+  }
   // Recovery recognises an empty file as unfinished without the blob, which may expire.
   try {
-    file.write_at(begin, content.substr(begin, end - begin));
+    file.write_at(end - unwritten.size(), unwritten);
     if (change.disk_stat.size > content.size()) {
       file.truncate(content.size());
     }
@@ -292,7 +315,7 @@ void FileWriter::rewrite_file(const File& file, FileChange& change, ByteView old
   }
   change.is_rewritten = true;
   change.new_record->set_stat(StatData::from_status(get_file_status(file)));
-  flusher_.add_written_file(file, end - begin);
+  flusher_.add_written_file(file, unwritten.size());
 }
 
 bool FileWriter::try_create_entry(const Directory& directory, FileChange& change,

@@ -54,21 +54,29 @@ class FileWriter {
   void finish();
 
  private:
+  struct OldContent {
+    ByteView bytes;               // Empty if the file was not read.
+    bool bypasses_cache = false;  // Whether the file is to be overwritten past the page cache.
+  };
+
   struct ThreadState {
     std::optional<Directory> directory;       // Of the last file.
     const FileChange* open_change = nullptr;  // Set with the next two, by read_old_file().
     std::optional<File> old_file;
-    ByteView old_content;
+    OldContent old_content;
+    Bytes direct_buffer;
     absl::flat_hash_map<const FileChange*, File> prefetched_files;
   };
 
+  static OldContent read_old_content(const File& file, const FileChange& change, Bytes& buffer);
   // Returns null if a file is in the way of the directory of `change`.
   const Directory* enter_directory(ThreadState& state, const FileChange& change);
   // Returns the old file of `change` under its lease, if it can be overwritten in place.
   std::optional<File> open_old_file(ThreadState& state, const FileChange& change);
   std::optional<Directory> create_directory(std::string_view prefix);
   void write_change(const Directory& directory, FileChange& change, bool resembles_old_file);
-  void rewrite_file(const File& file, FileChange& change, ByteView old_content, ByteView blob);
+  void rewrite_file(const File& file, FileChange& change, const OldContent& old_content,
+                    ByteView blob);
   // These return false if the path of `change` is in use.
   bool try_create_entry(const Directory& directory, FileChange& change,
                         std::optional<ByteView> blob);
