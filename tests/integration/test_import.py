@@ -135,3 +135,30 @@ def test_an_administrator_of_the_repository_imports_with_a_token(git, start_clus
     assert secure.run_admin("import", source.path, "other", token=token, check=False).returncode
     result = secure.run_admin("import", tmp_path / "absent", "game", check=False)
     assert result.returncode == 2 and "not a git repository" in result.stderr
+
+
+def test_an_incomplete_source_is_refused_and_deletes_nothing(git, cluster, repository, tmp_path):
+    source, url = git.init(tmp_path / "source"), cluster.get_url(repository)
+    source.commit_files({"file": "first"})
+    source.run("branch", "side")
+    tip = source.commit_files({"file": "second"})
+    (source.path / ".git/info/grafts").write_text(f"{tip}\n")
+    run_import(cluster, source, repository)
+    (source.path / ".git/info/grafts").unlink()
+    expected = git.list_remote_refs(url)
+    damaged = git.clone(source.path, tmp_path / "damaged", "--mirror")
+    (damaged.path / "refs/heads/side").write_text("damaged\n")
+    submitting = git.clone(source.path, tmp_path / "submitting", "--mirror")
+    commit = submitting.get_output("commit-tree", "-p", tip, "-m", "Text", "side^{tree}")
+    submitting.run("update-ref", "refs/submit/main", commit)
+
+    for other_source, message in [
+        (damaged, "bad ref refs/heads/side"),
+        (submitting, "would be a submit"),
+        (git.init(tmp_path / "empty"), "has no refs"),
+        (git.clone(source.path, tmp_path / "clone"), "refs/remotes/origin/side"),
+        (git.clone(f"file://{source.path}", tmp_path / "shallow", "--depth=1"), "is shallow"),
+    ]:
+        result = run_import(cluster, other_source, repository, "--mirror", check=False)
+        assert result.returncode != 0 and message in result.stdout + result.stderr
+        assert git.list_remote_refs(url) == expected

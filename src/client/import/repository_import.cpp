@@ -11,6 +11,7 @@
 #include "platform/threads.h"
 #include "util/algorithm.h"
 #include "util/text.h"
+#include "wire/submit.h"
 
 namespace weir::client {
 namespace {
@@ -31,6 +32,14 @@ constexpr size_t kMaxUpdatesPerPush = 50'000;
 bool is_temporary_ref(std::string_view name) {
   return name.starts_with(kStepRefPrefix) || name.starts_with(kBlobRefPrefix) ||
          name == kProgressRefName;
+}
+
+absl::flat_hash_set<std::string> list_ref_names(const std::vector<wire::Ref>& refs) {
+  absl::flat_hash_set<std::string> names;
+  for (const wire::Ref& ref : refs) {
+    names.insert(ref.name);
+  }
+  return names;
 }
 
 std::vector<std::span<const SourceBlob>> split_into_batches(std::span<const SourceBlob> blobs,
@@ -75,6 +84,9 @@ class Import {
 
   ImportResult run() {
     const std::vector<wire::Ref> refs = source_.list_refs();
+    if (options_.is_mirror) {
+      check_mirror_refs(refs);
+    }
     std::vector<RefPush> updates = list_updates(refs);
     push_full_steps(updates);
     if (options_.is_mirror) {
@@ -100,6 +112,28 @@ class Import {
     return {std::move(name), old_id, new_id, server_refs_.version};
   }
 
+  // An empty repository, or a clone with remote-tracking branches, would delete the branches.
+  void check_mirror_refs(const std::vector<wire::Ref>& refs) const {
+    if (refs.empty() && !server_refs_.refs.empty()) {
+      throw Error(ErrorCode::invalid_input,
+                  "nothing was imported: the source has no refs, so --mirror would delete all");
+    }
+    const absl::flat_hash_set<std::string> names = list_ref_names(refs);
+    constexpr std::string_view kPrefix = "refs/heads/";
+    for (const wire::Ref& ref : server_refs_.refs) {
+      if (!ref.name.starts_with(kPrefix) || names.contains(ref.name)) {
+        continue;
+      }
+      const std::string tracking_name = "refs/remotes/origin/" + ref.name.substr(kPrefix.size());
+      if (names.contains(tracking_name) && server_refs_.find(tracking_name) == nullptr) {
+        throw Error(ErrorCode::invalid_input,
+                    "nothing was imported: --mirror would delete {}, which the source has as {}; "
+                    "import a 'git clone --mirror'",
+                    quote_text(ref.name), quote_text(tracking_name));
+      }
+    }
+  }
+
   // As `git push` does without --force, it moves no tag and rewinds no branch.
   std::vector<RefPush> list_updates(const std::vector<wire::Ref>& refs) {
     std::vector<RefPush> updates;
@@ -108,8 +142,11 @@ class Import {
       if (is_temporary_ref(ref.name) || (old_ref != nullptr && old_ref->id == ref.id)) {
         continue;
       }
-      if (old_ref != nullptr && !options_.is_mirror &&
-          (ref.name.starts_with("refs/tags/") || !source_.is_ancestor(old_ref->id, ref.id))) {
+      if (ref.name.starts_with(wire::kSubmitRefPrefix)) {
+        report_rejection(ref.name, "a push to that name would be a submit");
+      } else if (old_ref != nullptr && !options_.is_mirror &&
+                 (ref.name.starts_with("refs/tags/") ||
+                  !source_.is_ancestor(old_ref->id, ref.id))) {
         report_rejection(ref.name, "the server has another value, which only --mirror replaces");
       } else {
         updates.push_back(
@@ -263,10 +300,7 @@ class Import {
   }
 
   void delete_other_refs(const std::vector<wire::Ref>& source_refs) {
-    absl::flat_hash_set<std::string> names;
-    for (const wire::Ref& ref : source_refs) {
-      names.insert(ref.name);
-    }
+    const absl::flat_hash_set<std::string> names = list_ref_names(source_refs);
     delete_refs(
         [&](const std::string& name) { return !names.contains(name) && !is_temporary_ref(name); });
   }

@@ -50,6 +50,13 @@ SourceRepository::SourceRepository(const Path& path)
           get_first_line(run_git(Path(), make_command({"rev-parse", "--show-object-format"}))))) {
   const Bytes objects_directory = run_git(
       Path(), make_command({"rev-parse", "--path-format=absolute", "--git-path", "objects"}));
+  if (run_git(Path(), make_command({"rev-parse", "--is-shallow-repository"})).starts_with("true")) {
+    throw Error(ErrorCode::invalid_input,
+                "the source {} is shallow; run 'git fetch --unshallow' in it",
+                quote_text(path.string()));
+  }
+  // A graft would hide parents that the commits name. This file is absent.
+  environment_.push_back("GIT_GRAFT_FILE=" + (scratch_.get_path() / "grafts").string());
   create_directories(scratch_.get_path() / "info");
   write_file(scratch_.get_path() / "info" / "alternates", objects_directory);
   environment_.push_back("GIT_OBJECT_DIRECTORY=" + scratch_.get_path().string());
@@ -60,10 +67,14 @@ std::string SourceRepository::read_head_target() const {
 }
 
 std::vector<wire::Ref> SourceRepository::list_refs() const {
-  const Bytes output =
-      run_git(Path(), make_command({"for-each-ref", "--format=%(objectname) %(refname)"}));
+  // `git for-each-ref` would skip a damaged ref. This exits with 1 if there is no ref.
+  const GitResult result = try_run_git(Path(), make_command({"show-ref"}));
+  if (result.exit_code != 0 && result.exit_code != 1) {
+    throw Error(ErrorCode::invalid_input, "cannot list the refs of the source: {}",
+                result.describe_errors());
+  }
   std::vector<wire::Ref> refs;
-  for (const absl::string_view text : split_lines(output)) {
+  for (const absl::string_view text : split_lines(result.output)) {
     std::string_view line(text.data(), text.size());
     const auto id = git::ObjectId::parse_hex(algorithm_, take_field(line));
     refs.push_back({std::string(line), id});
