@@ -174,12 +174,41 @@ def test_log_names_each_kind_of_change_and_stores_nothing(project):
     assert [item["path"] for item in log] == ["art/new"] * 5 + ["art/old"] * 2
     assert list_log_ids(workspace, "-n", "2", "-r", commits[3], "art/new") == commits[3:1:-1]
     lines = workspace.run_weir("log", "art/new").stdout.splitlines()
-    assert lines[4].startswith(f"{commits[2][:12]} 2023-11-14 T ")
+    assert lines[4].startswith(f"{commits[2]} 2023-11-14 T ")
     assert lines[4].endswith(" Change (renamed from art/old)")
     blame = workspace.run_weir("blame", "-r", commits[2], "art/new").stdout.splitlines()
     assert [line[:12] for line in blame] == [commits[0][:12]] * 20 + [commits[2][:12]]
     assert blame[-1].endswith(" 21) more")
     assert workspace.list_objects() == objects
+
+
+def test_log_follows_copies_as_git_does(project):
+    lines = [f"line {index}\n" for index in range(40)]
+    text, half = "".join(lines), "".join(lines[:25])
+    for step in [
+        {"far/away/first": text, "near/part": half, "link": make_link("target")},
+        {"far/away/first": text + "more\n"},
+        {"near/similar": text + "other\n", "near/link": make_link("target")},
+        {"near/equal": text + "more\n", "far/away/first": "rewritten\n"},
+        {"near/part": None, "moved": "".join(lines[:35])},
+        {"other/equal": text + "more\n", "unrelated": "unrelated\n"},
+    ]:
+        project.origin.commit(step)
+    workspace, source = project.origin.clone(), project.origin.source
+    for path in workspace.get_output("ls-files").split():
+        assert list_log_ids(workspace, path) == list_git_ids(source, "--follow", "--", path), path
+        assert list_blamed_lines(workspace, path) == list_git_blamed_lines(source, path), path
+    assert "(copied from far/away/first)" in workspace.run_weir("log", "near/equal").stdout
+    assert "(renamed from near/part)" in workspace.run_weir("log", "moved").stdout
+
+
+def test_shallow_workspace_accepts_the_ids_and_tags_that_it_shows(project):
+    for content in ("old", "new"):
+        project.origin.commit({"file": content})
+    workspace = project.origin.clone("--depth", "1")
+    workspace.run("tag", "-a", "-m", "Local", "local")
+    oldest_id = workspace.run_weir("log", "-r", "local", "file").stdout.splitlines()[-1].split()[0]
+    assert workspace.run_weir("cat", f"{oldest_id}:file").stdout == "old"
 
 
 def test_local_commits_are_left_out_with_a_warning(project):

@@ -81,7 +81,10 @@ std::string choose_revision(LocalRepository& repository, ObjectFetcher& fetcher,
     return encode_path(query.revision);
   }
   const bool is_local = repository.get_objects().contains(*id);
-  return (is_local ? skip_local_commits(repository, fetcher, *id) : *id).to_hex();
+  return (is_local
+              ? skip_local_commits(repository, fetcher, peel_to_commit(repository, fetcher, *id))
+              : *id)
+      .to_hex();
 }
 
 }  // namespace
@@ -103,8 +106,8 @@ void read_log(LocalRepository& repository, ObjectFetcher& fetcher, const History
     cursor = get_json_string(page, "next_cursor");
     commit_count += page.at("items").size();
     if (commit_count == 0) {
-      throw Error(ErrorCode::not_found, "no commit up to {:.12} has the path {}", revision,
-                  quote_text(query.path));
+      throw Error(ErrorCode::not_found, "no commit in the log up to {:.12} has the path {}",
+                  revision, quote_text(query.path));
     }
     handle_page(page.at("items"));
   } while (!cursor.empty() && commit_count < options.max_commit_count);

@@ -3,6 +3,12 @@
 #include <algorithm>
 
 namespace weir::graph {
+namespace {
+
+// Each search for a copy reads many files, and generated files can each resemble an earlier one.
+constexpr uint32_t kMaxFollowedCopyCount = 8;
+
+}  // namespace
 
 uint64_t PathLogState::get_memory_bytes() const {
   // The key and the next entry have up to three more paths.
@@ -10,11 +16,11 @@ uint64_t PathLogState::get_memory_bytes() const {
 }
 
 PathLog::PathLog(const storage::ObjectReader& reader, const CommitGraph& graph, PathIndex& index,
-                 const PathLogQuery& query, RenameFinder find_rename)
+                 const PathLogQuery& query, SourceFinder find_source)
     : reader_(reader),
       graph_(graph),
       index_(index),
-      find_rename_(std::move(find_rename)),
+      find_source_(std::move(find_source)),
       state_{.query = query, .was_queued = std::vector<bool>(size_t{query.start} + 1)} {
   queue_commits({&query.start, 1});
 }
@@ -69,10 +75,12 @@ std::optional<PathLogEntry> PathLog::visit_following(CommitPosition commit) {
     return std::nullopt;
   }
   if (entry.change == PathChange::added && !parents.empty()) {
-    if (auto old_path = find_rename_(parents.front(), commit, entry.path, *entry.version)) {
-      entry.change = PathChange::renamed;
-      entry.old_path = *old_path;
-      state_.query.path = std::move(*old_path);
+    if (auto source = find_source_(parents.front(), commit, entry.path, *entry.version,
+                                   state_.followed_copy_count < kMaxFollowedCopyCount)) {
+      entry.change = source->is_copy ? PathChange::copied : PathChange::renamed;
+      state_.followed_copy_count += source->is_copy ? 1 : 0;
+      entry.old_path = source->path;
+      state_.query.path = std::move(source->path);
     }
   }
   return entry;

@@ -17,13 +17,13 @@ struct PathLogQuery {
   bool follows_renames = false;
 };
 
-enum class PathChange : uint8_t { added, modified, deleted, renamed, merged };
+enum class PathChange : uint8_t { added, modified, deleted, renamed, merged, copied };
 
 struct PathLogEntry {
   CommitPosition commit = 0;
   PathChange change = PathChange::modified;
   std::string path;
-  std::string old_path;  // Set if the change is `renamed`.
+  std::string old_path;  // Set if the change is `renamed` or `copied`.
   PathVersions::Entry version;
 };
 
@@ -39,10 +39,11 @@ struct PathLogState {
     }
   };
 
-  PathLogQuery query;               // Its path changes at each rename.
+  PathLogQuery query;               // Its path changes at each rename or copy.
   std::vector<QueuedCommit> queue;  // A heap.
   std::vector<bool> was_queued;     // By position.
   uint32_t queued_count = 0;
+  uint32_t followed_copy_count = 0;
   std::optional<PathLogEntry> next_entry;
 
   uint64_t get_memory_bytes() const;
@@ -52,17 +53,22 @@ struct PathLogState {
 using PathLogCheckpoints =
     LruCache<std::tuple<CommitPosition, std::string, bool, uint64_t>, PathLogState>;
 
-// Returns the path that `version`, which `commit` adds, had in `parent`.
-using RenameFinder =
-    std::function<std::optional<std::string>(CommitPosition parent, CommitPosition commit,
-                                             std::string_view path, const git::PathEntry& version)>;
+struct PathSource {
+  std::string path;
+  bool is_copy = false;  // The commit keeps that path.
+};
+
+// Returns the file of `parent` from which `version`, which `commit` adds, was made.
+using SourceFinder = std::function<std::optional<PathSource>(
+    CommitPosition parent, CommitPosition commit, std::string_view path,
+    const git::PathEntry& version, bool finds_copies)>;
 
 // It serves one request. Not thread-safe.
 class PathLog {
  public:
-  // The first three must outlive the log. `find_rename` is used only to follow renames.
+  // The first three must outlive the log. `find_source` is used only to follow renames.
   PathLog(const storage::ObjectReader& reader, const CommitGraph& graph, PathIndex& index,
-          const PathLogQuery& query, RenameFinder find_rename = {});
+          const PathLogQuery& query, SourceFinder find_source = {});
 
   // Returns null at the end. The entry is valid until the next call of another method.
   const PathLogEntry* peek_entry();
@@ -82,7 +88,7 @@ class PathLog {
   const storage::ObjectReader& reader_;
   const CommitGraph& graph_;
   PathIndex& index_;
-  const RenameFinder find_rename_;
+  const SourceFinder find_source_;
   PathLogState state_;
   std::optional<PathVersions> versions_;
 };

@@ -205,12 +205,13 @@ class BlameWalk {
         old_version && old_version->mode != git::kModeTree) {
       return false;
     }
-    const std::optional<std::string> path = find_rename_source(
-        revision_, parent.commit, origin.commit, origin.versions->get_path(), version);
-    if (path) {
-      parent.versions = &get_versions(*path);
+    const std::optional<graph::PathSource> source =
+        find_path_source(revision_, parent.commit, origin.commit, origin.versions->get_path(),
+                         version, /*finds_copies=*/false);
+    if (source) {
+      parent.versions = &get_versions(source->path);
     }
-    return path.has_value();
+    return source.has_value();
   }
 
   void pass_lines(const Origin& origin, std::vector<Line> lines) {

@@ -118,7 +118,8 @@ json list_commit_page(const RevisionReader& revision, const PageRequest& page) {
 
 json list_history_page(const RevisionReader& revision, std::string_view path, bool follows_renames,
                        const PageRequest& page) {
-  constexpr std::array kChangeNames = {"added", "modified", "deleted", "renamed", "merged"};
+  constexpr std::array kChangeNames = {"added",   "modified", "deleted",
+                                       "renamed", "merged",   "copied"};
   // The cursor is a count of entries. The node that gave it may still have the walk's state.
   const std::optional<uint64_t> start_index = page.cursor.empty() ? 0 : parse_unsigned(page.cursor);
   if (!start_index) {
@@ -132,7 +133,7 @@ json list_history_page(const RevisionReader& revision, std::string_view path, bo
       .follows_renames = follows_renames && (!current || current->mode != git::kModeTree)};
   graph::HistoryIndex& history = revision.get_history();
   graph::PathLog log(revision.get_reader(), history.get_graph(), history.get_path_index(), query,
-                     std::bind_front(find_rename_source, std::cref(revision)));
+                     std::bind_front(find_path_source, std::cref(revision)));
   const auto make_key = [&](uint64_t index) {
     return std::tuple(query.start, query.path, query.follows_renames, index);
   };

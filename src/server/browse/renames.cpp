@@ -1,120 +1,221 @@
 #include "server/browse/renames.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include "git/similarity.h"
 #include "git/tree_diff.h"
 #include "util/cancellation_check.h"
+#include "util/path_text.h"
 
 namespace weir::server {
 namespace {
 
-constexpr double kMinSimilarity = 0.5;
-// A file with the same name that is this similar is taken without a look at the others.
-constexpr double kMinNamesakeSimilarity = 0.75;
+using graph::PathSource;
+
+// Git rounds a similarity down to this scale, which decides ties.
+constexpr int kMaxScore = 60'000;
+constexpr int kMinScore = kMaxScore / 2;
+// A removed file with the same name and this score is taken without a look at the others.
+constexpr int kMinNamesakeScore = kMaxScore * 3 / 4;
+// A removed file among this many best matches has priority over a better source of a copy.
+constexpr size_t kRankedMatchCount = 4;
 constexpr uint64_t kMaxComparedFileBytes = 4 * kMebibyte;
-// For the removed files with the same name, and again for the others.
-constexpr uint64_t kMaxComparedTotalBytes = 64 * kMebibyte;
 constexpr size_t kMaxComparedFileCount = 10'000;
+// For the removed files with the same name, and again for the other removed ones.
+constexpr uint64_t kMaxRemovedBytes = 64 * kMebibyte;
+// Most logs end with an addition that has no source, so each of them pays up to these two.
+constexpr uint64_t kMaxKeptBytes = 8 * kMebibyte;
+constexpr size_t kMaxVisitedEntryCount = 20'000;
 
 bool is_regular_file(uint32_t mode) {
   return mode == git::kModeFile || mode == git::kModeExecutable;
 }
 
-struct RenameMatch {
-  std::optional<std::string> path;
-  double similarity = 0;
+struct Match {
+  PathSource source;
+  bool is_namesake = false;
+  int score = 0;
+
+  // The better match is less.
+  bool operator<(const Match& other) const {
+    return std::tie(other.score, other.is_namesake, source.path) <
+           std::tie(score, is_namesake, other.source.path);
+  }
 };
 
-// Removed files that may be the source.
-class SourceList {
+// Files that may be the source.
+class CandidateList {
  public:
-  void add_file(std::string_view path, const git::ObjectId& id, uint64_t size) {
-    if (ids_.size() < kMaxComparedFileCount && byte_count_ + size <= kMaxComparedTotalBytes) {
-      paths_.emplace_back(path);
+  explicit CandidateList(uint64_t max_byte_count) : max_byte_count_(max_byte_count) {}
+
+  void add_file(Match match, const git::ObjectId& id, uint64_t size) {
+    if (ids_.size() < kMaxComparedFileCount && byte_count_ + size <= max_byte_count_) {
+      byte_count_ += size + match.source.path.size();
+      files_.push_back(std::move(match));
       ids_.push_back(id);
-      byte_count_ += size + path.size();
     }
   }
 
   bool is_empty() const { return ids_.empty(); }
 
-  // Replaces `best` by each file that is more similar to `target`.
+  // Adds the files that are similar to `target` to the sorted `matches`.
   void compare_files(const RevisionReader& revision, const git::ContentSignature& target,
-                     RenameMatch& best) const {
+                     std::vector<Match>& matches) const {
     revision.prefetch_blobs(ids_);
     for (size_t index = 0; index < ids_.size(); ++index) {
       CancellationCheck::throw_if_cancelled();
       const double similarity = target.compute_similarity(
           git::ContentSignature(revision.get_objects().read(ids_[index], git::ObjectType::blob)));
-      if (similarity >= kMinSimilarity && similarity > best.similarity) {
-        best = {paths_[index], similarity};
+      if (const auto score = static_cast<int>(similarity * kMaxScore); score >= kMinScore) {
+        matches.push_back({files_[index].source, files_[index].is_namesake, score});
       }
     }
+    std::ranges::sort(matches, std::less());
   }
 
  private:
-  std::vector<std::string> paths_;
+  const uint64_t max_byte_count_;
+  std::vector<Match> files_;
   std::vector<git::ObjectId> ids_;
   uint64_t byte_count_ = 0;
 };
 
+class SourceSearch {
+ public:
+  SourceSearch(const RevisionReader& revision, std::string_view path, const git::PathEntry& version,
+               bool finds_copies)
+      : revision_(revision),
+        path_(path),
+        version_(version),
+        size_(is_regular_file(version.mode) ? revision.get_blob_info(version.id).size : 0),
+        finds_copies_(finds_copies) {}
+
+  std::optional<PathSource> find_source(const git::ObjectId& old_tree,
+                                        const git::ObjectId& new_tree) {
+    add_changed_files(old_tree, new_tree);
+    if (finds_copies_) {
+      add_nearest_files(old_tree);
+    }
+    return equal_file_ ? equal_file_->source : find_similar_file();
+  }
+
+ private:
+  // Among equal files, a removal and the same name each count one point.
+  bool has_perfect_match() const { return equal_file_ && equal_file_->score == 2; }
+
+  void add_file(std::string_view path, const git::TreeEntry& entry, bool is_copy) {
+    const bool are_files = is_regular_file(entry.mode) && is_regular_file(version_.mode);
+    const bool is_namesake = entry.name == get_base_name(path_);
+    if (entry.id == version_.id && (are_files || entry.mode == version_.mode)) {
+      Match match{.source = {std::string(path), is_copy},
+                  .score = (is_copy ? 0 : 1) + (is_namesake ? 1 : 0)};
+      if (!equal_file_ || match < *equal_file_) {
+        equal_file_ = std::move(match);
+      }
+    } else if (!equal_file_ && are_files && size_ > 0 && size_ <= kMaxComparedFileBytes) {
+      // Files whose sizes differ by more than half cannot have half of their bytes in common.
+      if (const uint64_t size = revision_.get_blob_info(entry.id).size;
+          size <= 2 * size_ && size_ <= 2 * size) {
+        CandidateList& removed_files = is_namesake ? removed_namesakes_ : removed_others_;
+        (is_copy ? kept_files_ : removed_files)
+            .add_file({{std::string(path), is_copy}, is_namesake}, entry.id, size);
+      }
+    }
+  }
+
+  void add_changed_files(const git::ObjectId& old_tree, const git::ObjectId& new_tree) {
+    git::diff_trees(revision_.get_objects(), old_tree, new_tree,
+                    [&](const git::TreeChange& change) {
+                      if (change.old_entry == nullptr || has_perfect_match()) {
+                        return false;
+                      }
+                      if (change.is_tree()) {
+                        CancellationCheck::throw_if_cancelled();
+                        return true;
+                      }
+                      const bool is_copy = change.new_entry != nullptr;
+                      if (!is_copy || finds_copies_) {
+                        add_file(change.path, *change.old_entry, is_copy);
+                      }
+                      if (finds_copies_ && changed_paths_.size() < kMaxVisitedEntryCount) {
+                        changed_paths_.emplace(change.path);
+                      }
+                      return false;
+                    });
+  }
+
+  // Git looks at every file of `tree`. This starts in the directory of the path, and goes outwards.
+  void add_nearest_files(const git::ObjectId& tree) {
+    const git::ObjectSource& objects = revision_.get_objects();
+    size_t visited_count = changed_paths_.size();
+    std::string_view visited_path = path_;
+    while (!visited_path.empty() && !has_perfect_match() && visited_count < kMaxVisitedEntryCount) {
+      const std::string_view prefix = get_parent_prefix(visited_path);
+      const auto visit_entry = [&](const git::TreeChange& change) {
+        if (++visited_count > kMaxVisitedEntryCount) {
+          return false;
+        }
+        const std::string path = std::string(prefix).append(change.path);
+        if (!change.is_tree() && !changed_paths_.contains(path)) {
+          add_file(path, *change.new_entry, /*is_copy=*/true);
+        }
+        return path != visited_path;
+      };
+      const auto directory = git::find_path(objects, tree, strip_trailing_slash(prefix));
+      if (directory && directory->mode == git::kModeTree) {
+        CancellationCheck::throw_if_cancelled();
+        git::diff_trees(objects, git::ObjectId(objects.get_algorithm()), directory->id,
+                        visit_entry);
+      }
+      visited_path = strip_trailing_slash(prefix);
+    }
+  }
+
+  std::optional<PathSource> find_similar_file() const {
+    if (removed_namesakes_.is_empty() && removed_others_.is_empty() && kept_files_.is_empty()) {
+      return std::nullopt;
+    }
+    const git::ContentSignature target(
+        revision_.get_objects().read(version_.id, git::ObjectType::blob));
+    std::vector<Match> matches;
+    removed_namesakes_.compare_files(revision_, target, matches);
+    if (finds_copies_ || matches.empty() || matches.front().score < kMinNamesakeScore) {
+      removed_others_.compare_files(revision_, target, matches);
+      kept_files_.compare_files(revision_, target, matches);
+    }
+    matches.resize(std::min(matches.size(), kRankedMatchCount));
+    std::ranges::stable_partition(matches,
+                                  [](const Match& match) { return !match.source.is_copy; });
+    return matches.empty() ? std::nullopt : std::optional(matches.front().source);
+  }
+
+  const RevisionReader& revision_;
+  const std::string_view path_;
+  const git::PathEntry version_;
+  const uint64_t size_;  // 0 unless it is a regular file.
+  const bool finds_copies_;
+  absl::flat_hash_set<std::string> changed_paths_;
+  std::optional<Match> equal_file_;
+  CandidateList removed_namesakes_{kMaxRemovedBytes};
+  CandidateList removed_others_{kMaxRemovedBytes};
+  CandidateList kept_files_{kMaxKeptBytes};
+};
+
 }  // namespace
 
-std::optional<std::string> find_rename_source(const RevisionReader& revision,
-                                              graph::CommitPosition parent,
-                                              graph::CommitPosition commit, std::string_view path,
-                                              const git::PathEntry& version) {
+std::optional<PathSource> find_path_source(const RevisionReader& revision,
+                                           graph::CommitPosition parent,
+                                           graph::CommitPosition commit, std::string_view path,
+                                           const git::PathEntry& version, bool finds_copies) {
   if (version.mode == git::kModeTree) {
     return std::nullopt;
   }
-  const std::string_view name = path.substr(path.rfind('/') + 1);
-  const uint64_t size = is_regular_file(version.mode) ? revision.get_blob_info(version.id).size : 0;
-  std::optional<std::string> equal_file;
-  bool has_equal_namesake = false;
-  SourceList namesakes;
-  SourceList others;
-  const auto visit_change = [&](const git::TreeChange& change) {
-    const git::TreeEntry* const removed = change.old_entry;
-    if (removed == nullptr || has_equal_namesake) {
-      return false;
-    }
-    if (change.is_tree()) {
-      CancellationCheck::throw_if_cancelled();
-      return true;
-    }
-    const bool are_files = is_regular_file(removed->mode) && is_regular_file(version.mode);
-    if (change.new_entry != nullptr || (!are_files && removed->mode != version.mode)) {
-      return false;
-    }
-    if (removed->id == version.id) {
-      has_equal_namesake = removed->name == name;
-      if (!equal_file || has_equal_namesake) {
-        equal_file = change.path;
-      }
-    } else if (!equal_file && are_files && size > 0 && size <= kMaxComparedFileBytes) {
-      // Files whose sizes differ by more than half cannot have half of their bytes in common.
-      if (const uint64_t old_size = revision.get_blob_info(removed->id).size;
-          old_size <= 2 * size && size <= 2 * old_size) {
-        (removed->name == name ? namesakes : others).add_file(change.path, removed->id, old_size);
-      }
-    }
-    return false;
-  };
   const auto get_tree = [&](graph::CommitPosition position) {
     return revision.get_reader().get_id(
         revision.get_history().get_graph().get_record(position).tree);
   };
-  git::diff_trees(revision.get_objects(), get_tree(parent), get_tree(commit), visit_change);
-  if (equal_file || (namesakes.is_empty() && others.is_empty())) {
-    return equal_file;
-  }
-  const git::ContentSignature target(
-      revision.get_objects().read(version.id, git::ObjectType::blob));
-  RenameMatch best;
-  namesakes.compare_files(revision, target, best);
-  if (best.similarity < kMinNamesakeSimilarity) {
-    others.compare_files(revision, target, best);
-  }
-  return best.path;
+  return SourceSearch(revision, path, version, finds_copies)
+      .find_source(get_tree(parent), get_tree(commit));
 }
 
 }  // namespace weir::server
