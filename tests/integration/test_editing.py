@@ -1,28 +1,29 @@
 """`weir edit`, `weir submit -m`, `weir revert`, `weir undo`, and a sync beside local commits."""
 
-import os
 import random
-import stat
 import time
-from pathlib import Path
 
 import pytest
+from support.editing import (
+    FILES,
+    TREE,
+    get_error,
+    install_hook,
+    is_writable,
+    list_contents,
+    list_last_changes,
+    list_locks,
+    read,
+    read_copies,
+    read_server,
+    save,
+)
 from support.fault_points import try_fault_points
 from support.programs import find_program, inject_faults, run_command
 from support.users import HERO
 from support.waiting import wait_until
 from support.workspaces import SPARSE_INDEX_ENVIRONMENT, Workspace, make_executable, make_link
 
-TREE = "art/tree.psd"
-FILES = {
-    ".gitattributes": "*.psd lockable\n*.txt eol=crlf\n",
-    ".gitignore": "*.tmp\n",
-    ".weir/profiles/art": "art\n",
-    HERO: "v1",
-    TREE: "v1",
-    "art/notes.txt": "one\n",
-    "audio/theme.wav": "v1",
-}
 CLONE_KINDS = {
     "full": ([], None),
     "sparse": (["--profile", "art"], SPARSE_INDEX_ENVIRONMENT),
@@ -44,54 +45,6 @@ def any_workspace(request, origin):
     origin.commit(FILES)
     options, env = CLONE_KINDS[request.param]
     return origin.clone(*options, env=env)
-
-
-def save(workspace, files):
-    for name, content in files.items():
-        path = workspace.path / name
-        path.parent.mkdir(parents=True, exist_ok=True)
-        path.unlink(missing_ok=True)
-        if content is not None:
-            path.write_text(content)
-
-
-def read(workspace, name):
-    return (workspace.path / name).read_text()
-
-
-def is_writable(workspace, name):
-    return bool((workspace.path / name).stat().st_mode & stat.S_IWUSR)
-
-
-def list_locks(workspace):
-    return [lock["path"] for lock in workspace.get_json("locks")["locks"]]
-
-
-def read_server(origin, *arguments):
-    origin.source.run("fetch", "-q", origin.url, "+main:main")
-    return origin.source.get_output(*arguments)
-
-
-def list_last_changes(origin):
-    return read_server(origin, "diff", "--name-status", "--no-renames", "main^", "main").split("\n")
-
-
-def get_error(workspace, exit_code, *arguments):
-    result = workspace.run_weir(*arguments, check=False)
-    assert result.returncode == exit_code, result.stderr
-    return result.stderr
-
-
-def install_hook(workspace, name, script):
-    hook = workspace.path / ".git/hooks" / name
-    hook.parent.mkdir(exist_ok=True)
-    hook.write_text(f"#!/bin/sh\n{script}\n")
-    hook.chmod(0o755)
-
-
-def read_copies(workspace):
-    copies = workspace.get_json("revert", "--list")["copies"]
-    return [Path(copy["location"]).read_text() for copy in copies]
 
 
 def test_edit_updates_an_outdated_file_beside_local_work(origin, any_workspace):
@@ -338,11 +291,6 @@ def test_undo_refuses_to_override_other_work(origin, workspace):
     other.run_weir("edit", HERO)
     assert "locked by bob" in get_error(workspace, 3, "undo", second)
     assert read_server(origin, "rev-parse", "main") == second
-
-
-def list_contents(root):
-    files = (Path(directory, name) for directory, _, names in os.walk(root) for name in names)
-    return {path.read_bytes() for path in files if not path.is_symlink()}
 
 
 @pytest.mark.parametrize("fault", ["WEIR_KILL_AT", "WEIR_DISK_FULL_AT"])

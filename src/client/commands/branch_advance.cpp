@@ -158,19 +158,9 @@ class BranchAdvancer {
                     : fmt::format("'git rebase --onto {} {}'", advance_.upstream, removed_id));
   }
 
-  // A killed submit, or one by stock Git, leaves the originals of the commits that it has landed. A
-  // copy of those would land again, even after a revert.
-  void erase_landed_commits(std::vector<git::ObjectId>& ids) const {
-    for (auto id = ids.rbegin(); id != ids.rend(); ++id) {
-      if (query_landed_id(fetcher_.get_remote(), *advance_.remote_name, *id) != *id) {
-        ids.erase(ids.begin(), id.base());
-        return;
-      }
-    }
-  }
-
   git::ObjectId replay_commits(UnsubmittedCommits own) const {
-    erase_landed_commits(own.ids);
+    // A copy of a landed commit would land again, even after a revert.
+    exclude_landed_commits(fetcher_.get_remote(), *advance_.remote_name, own);
     const FetchingReader reader(repository_, fetcher_);
     git::ObjectOverlay objects(reader);
     git::ReplayConflicts conflicts;

@@ -58,23 +58,23 @@ class FileFinder {
     }
   }
 
-  void add_matches(const std::string& glob, std::vector<std::string>& paths) const {
-    const std::string directory = get_literal_directory(glob);
+  void add_matches(const Glob& glob, std::vector<std::string>& paths) const {
+    const std::string directory = glob.get_directory();
     const std::string prefix = directory.empty() ? "" : directory + '/';
     const auto add_if_matching = [&](std::string path) {
-      if (git::match_glob(glob, path)) {
+      if (glob.matches(path)) {
         paths.push_back(std::move(path));
       }
     };
     const auto entry = tree_ ? git::find_path(objects_, *tree_, directory) : std::nullopt;
     if (entry && entry->mode == git::kModeTree) {
-      const auto max_depth = std::ranges::count(glob.substr(prefix.size()), '/');
+      const auto max_depth = std::ranges::count(glob.get_remainder(), '/');
       git::diff_trees(objects_, git::ObjectId(repository_.get_algorithm()), entry->id,
                       [&](const git::TreeChange& change) {
                         if (!change.is_tree()) {
                           add_if_matching(prefix + std::string(change.path));
                         }
-                        return glob.find("**") != std::string::npos ||
+                        return glob.get_remainder().find("**") != std::string::npos ||
                                std::ranges::count(change.path, '/') < max_depth;
                       });
     }
@@ -99,9 +99,28 @@ bool is_glob(std::string_view pattern) {
   return pattern.find_first_of(kGlobCharacters) != std::string_view::npos;
 }
 
-std::string get_literal_directory(const std::string& glob) {
-  const size_t slash = glob.rfind('/', glob.find_first_of(kGlobCharacters));
-  return glob.substr(0, slash == std::string::npos ? 0 : slash);
+Glob::Glob(ObjectFetcher& fetcher, std::string pattern) : pattern_(std::move(pattern)) {
+  for (size_t slash = pattern_.find('/'); slash != std::string::npos;
+       slash = pattern_.find('/', prefix_size_)) {
+    if (is_glob(std::string_view(pattern_).substr(prefix_size_, slash - prefix_size_)) &&
+        !FileFinder(fetcher.get_repository(), fetcher).has_path(pattern_.substr(0, slash))) {
+      break;
+    }
+    prefix_size_ = slash + 1;
+  }
+}
+
+std::string Glob::get_directory() const {
+  return std::string(strip_trailing_slash(std::string_view(pattern_).substr(0, prefix_size_)));
+}
+
+bool Glob::matches(std::string_view path) const {
+  return path.starts_with(std::string_view(pattern_).substr(0, prefix_size_)) &&
+         git::match_glob(get_remainder(), path.substr(prefix_size_));
+}
+
+bool has_wildcard(std::string_view pattern) {
+  return pattern.find_first_of("*?") != std::string_view::npos;
 }
 
 std::vector<std::string> expand_lock_patterns(LocalRepository& repository, ObjectFetcher& fetcher,
@@ -113,17 +132,14 @@ std::vector<std::string> expand_lock_patterns(LocalRepository& repository, Objec
   for (const std::string& pattern : patterns) {
     finder.check_directories(pattern);
     const size_t previous_count = paths.size();
-    if ((allows_new_files && !is_glob(pattern)) || finder.has_path(pattern)) {
+    if ((allows_new_files && !has_wildcard(pattern)) || finder.has_path(pattern)) {
       paths.push_back(pattern);
     } else if (is_glob(pattern)) {
-      finder.add_matches(pattern, paths);
+      finder.add_matches(Glob(fetcher, pattern), paths);
     }
-    if (paths.size() > previous_count) {
-      continue;
+    if (paths.size() == previous_count) {
+      unmatched.push_back(pattern);
     }
-    // A name may contain brackets, but Windows allows neither '*' nor '?'.
-    const bool is_new = allows_new_files && pattern.find_first_of("*?") == std::string::npos;
-    (is_new ? paths : unmatched).push_back(pattern);
   }
   if (!unmatched.empty()) {
     throw Error(

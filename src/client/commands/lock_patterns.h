@@ -13,8 +13,25 @@ std::vector<std::string> expand_lock_patterns(LocalRepository& repository, Objec
                                               bool allows_new_files);
 
 bool is_glob(std::string_view pattern);
+// Whether it has '*' or '?', which Windows allows in no name. Brackets alone may be part of one.
+bool has_wildcard(std::string_view pattern);
 
-// The directory of `glob` before its first special character. Empty for the root.
-std::string get_literal_directory(const std::string& glob);
+// A pattern from the root. Its leading directories that exist, in the working tree or in HEAD, are
+// literal whatever characters their names have.
+class Glob {
+ public:
+  Glob(ObjectFetcher& fetcher, std::string pattern);
+
+  const std::string& get_pattern() const { return pattern_; }
+  // Every match is below it. Empty for the root.
+  std::string get_directory() const;
+  // The pattern from that directory on.
+  std::string_view get_remainder() const { return std::string_view(pattern_).substr(prefix_size_); }
+  bool matches(std::string_view path) const;
+
+ private:
+  std::string pattern_;
+  size_t prefix_size_ = 0;  // Of the literal directories, with their last '/'.
+};
 
 }  // namespace weir::client

@@ -2,7 +2,6 @@
 
 #include "client/commands/lock_patterns.h"
 #include "client/location/workspace_id.h"
-#include "git/patterns.h"
 #include "platform/process.h"
 #include "util/schema.h"
 #include "wire/locks.h"
@@ -66,9 +65,10 @@ std::vector<HeldLock> list_locks(ObjectFetcher& fetcher, const std::string& path
   query.set_is_own_only(is_own_only);
   std::vector<HeldLock> locks = query_locks(fetcher, query);
   if (locks.empty() && is_glob(path)) {
-    query.set_paths(0, get_literal_directory(path));
+    const Glob glob(fetcher, path);
+    query.set_paths(0, glob.get_directory());
     locks = query_locks(fetcher, query);
-    std::erase_if(locks, [&](const HeldLock& lock) { return !git::match_glob(path, lock.path); });
+    std::erase_if(locks, [&](const HeldLock& lock) { return !glob.matches(lock.path); });
   }
   return locks;
 }

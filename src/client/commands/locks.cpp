@@ -11,7 +11,6 @@
 #include "client/store/paths.h"
 #include "client/workspace/files/lockable.h"
 #include "git/commit.h"
-#include "git/patterns.h"
 #include "platform/random.h"
 #include "util/algorithm.h"
 #include "util/retry.h"
@@ -219,14 +218,15 @@ std::vector<std::string> unlock_paths(LocalRepository& repository, ObjectFetcher
   for (const std::string& pattern : patterns) {
     bool has_match = false;
     if (is_glob(pattern)) {
+      const Glob glob(fetcher, pattern);
       proto::LockQuery query;
-      query.add_paths(get_literal_directory(pattern));
+      query.add_paths(glob.get_directory());
       query.set_is_own_only(!options.is_forced);
       query.set_branch(get_server_branch(repository, options.branch));
       const std::vector<HeldLock> locks = query_locks(fetcher, query);
       const bool is_literal = std::ranges::count(locks, pattern, &HeldLock::path) > 0;
       for (const HeldLock& lock : locks) {
-        if (!is_literal && git::match_glob(pattern, lock.path)) {
+        if (!is_literal && glob.matches(lock.path)) {
           paths.insert(lock.path);
           has_match = true;
         }

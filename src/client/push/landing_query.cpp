@@ -22,4 +22,15 @@ git::ObjectId query_landed_id(Remote& remote, const std::string& branch,
                                      : git::ObjectId::from_bytes(landing.landed_id());
 }
 
+void exclude_landed_commits(Remote& remote, const std::string& branch,
+                            UnsubmittedCommits& commits) {
+  for (auto id = commits.ids.rbegin(); id != commits.ids.rend(); ++id) {
+    if (query_landed_id(remote, branch, *id) != *id) {
+      commits.base = *id;
+      commits.ids.erase(commits.ids.begin(), id.base());
+      return;
+    }
+  }
+}
+
 }  // namespace weir::client

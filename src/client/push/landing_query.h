@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/transport/remote.h"
+#include "client/workspace/history/unsubmitted_commits.h"
 #include "git/object_id.h"
 
 namespace weir::client {
@@ -9,5 +10,9 @@ namespace weir::client {
 // is `submitted_id` itself if it has kept its id, or was never submitted.
 git::ObjectId query_landed_id(Remote& remote, const std::string& branch,
                               const git::ObjectId& submitted_id);
+
+// A killed submit, or one by stock Git, leaves the originals of the commits that the server has
+// replayed on `branch`. This makes the last of those the base.
+void exclude_landed_commits(Remote& remote, const std::string& branch, UnsubmittedCommits& commits);
 
 }  // namespace weir::client

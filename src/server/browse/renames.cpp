@@ -31,13 +31,13 @@ bool is_regular_file(uint32_t mode) {
   return mode == git::kModeFile || mode == git::kModeExecutable;
 }
 
-struct Match {
+struct SourceMatch {
   PathSource source;
   bool is_namesake = false;
   int score = 0;
 
   // The better match is less.
-  bool operator<(const Match& other) const {
+  bool operator<(const SourceMatch& other) const {
     return std::tie(other.score, other.is_namesake, source.path) <
            std::tie(score, is_namesake, other.source.path);
   }
@@ -48,7 +48,7 @@ class CandidateList {
  public:
   explicit CandidateList(uint64_t max_byte_count) : max_byte_count_(max_byte_count) {}
 
-  void add_file(Match match, const git::ObjectId& id, uint64_t size) {
+  void add_file(SourceMatch match, const git::ObjectId& id, uint64_t size) {
     if (ids_.size() < kMaxComparedFileCount && byte_count_ + size <= max_byte_count_) {
       byte_count_ += size + match.source.path.size();
       files_.push_back(std::move(match));
@@ -60,7 +60,7 @@ class CandidateList {
 
   // Adds the files that are similar to `target` to the sorted `matches`.
   void compare_files(const RevisionReader& revision, const git::ContentSignature& target,
-                     std::vector<Match>& matches) const {
+                     std::vector<SourceMatch>& matches) const {
     revision.prefetch_blobs(ids_);
     for (size_t index = 0; index < ids_.size(); ++index) {
       CancellationCheck::throw_if_cancelled();
@@ -75,7 +75,7 @@ class CandidateList {
 
  private:
   const uint64_t max_byte_count_;
-  std::vector<Match> files_;
+  std::vector<SourceMatch> files_;
   std::vector<git::ObjectId> ids_;
   uint64_t byte_count_ = 0;
 };
@@ -107,8 +107,8 @@ class SourceSearch {
     const bool are_files = is_regular_file(entry.mode) && is_regular_file(version_.mode);
     const bool is_namesake = entry.name == get_base_name(path_);
     if (entry.id == version_.id && (are_files || entry.mode == version_.mode)) {
-      Match match{.source = {std::string(path), is_copy},
-                  .score = (is_copy ? 0 : 1) + (is_namesake ? 1 : 0)};
+      SourceMatch match{.source = {std::string(path), is_copy},
+                        .score = (is_copy ? 0 : 1) + (is_namesake ? 1 : 0)};
       if (!equal_file_ || match < *equal_file_) {
         equal_file_ = std::move(match);
       }
@@ -177,7 +177,7 @@ class SourceSearch {
     }
     const git::ContentSignature target(
         revision_.get_objects().read(version_.id, git::ObjectType::blob));
-    std::vector<Match> matches;
+    std::vector<SourceMatch> matches;
     removed_namesakes_.compare_files(revision_, target, matches);
     if (finds_copies_ || matches.empty() || matches.front().score < kMinNamesakeScore) {
       removed_others_.compare_files(revision_, target, matches);
@@ -185,7 +185,7 @@ class SourceSearch {
     }
     matches.resize(std::min(matches.size(), kRankedMatchCount));
     std::ranges::stable_partition(matches,
-                                  [](const Match& match) { return !match.source.is_copy; });
+                                  [](const SourceMatch& match) { return !match.source.is_copy; });
     return matches.empty() ? std::nullopt : std::optional(matches.front().source);
   }
 
@@ -195,7 +195,7 @@ class SourceSearch {
   const uint64_t size_;  // 0 unless it is a regular file.
   const bool finds_copies_;
   absl::flat_hash_set<std::string> changed_paths_;
-  std::optional<Match> equal_file_;
+  std::optional<SourceMatch> equal_file_;
   CandidateList removed_namesakes_{kMaxRemovedBytes};
   CandidateList removed_others_{kMaxRemovedBytes};
   CandidateList kept_files_{kMaxKeptBytes};

@@ -3,6 +3,8 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 
+#include "client/commands/editing/pending_commits.h"
+#include "client/commands/editing/profile_check.h"
 #include "client/commands/editing/scratch_index.h"
 #include "client/commands/large_file_staging.h"
 #include "client/commands/lock_queries.h"
@@ -10,6 +12,7 @@
 #include "client/workspace/files/local_changes.h"
 #include "client/workspace/history/unsubmitted_commits.h"
 #include "platform/environment.h"
+#include "util/algorithm.h"
 #include "util/text.h"
 #include "wire/locks.h"
 
@@ -80,15 +83,47 @@ void run_git_commit(LocalRepository& repository, ObjectFetcher& fetcher,
   repository.get_objects().refresh();
 }
 
-IndexEdits store_working_versions(LocalRepository& repository, std::vector<std::string> paths,
-                                  Progress& progress) {
-  const auto index = EncodedIndex::read(repository.get_index_path(), repository.get_algorithm());
-  check_merged(index);
+void check_in_profile(LocalRepository& repository, ObjectFetcher& fetcher,
+                      const EncodedIndex& index, const std::vector<std::string>& paths) {
+  const ProfileCheck profile(repository, index);
+  const FetchingReader reader(repository, fetcher);
+  const git::ObjectId tree = git::peel_to_tree(reader, repository.read_head().commit.value());
   for (const std::string& path : paths) {
     check_outside_sparse_directories(index, path);
+    if (!profile.is_outside(path)) {
+      continue;
+    }
+    const IndexRecord* record = index.find(path);
+    if (git::find_path(reader, tree, path) || (record != nullptr && record->skips_worktree())) {
+      ProfileCheck::refuse_path(path, "nothing was submitted");
+    }
   }
-  IndexEdits entries = store_large_files(repository, index, paths, progress);
-  std::erase_if(paths, [&](const std::string& path) { return entries.contains(path); });
+}
+
+IndexEdits store_working_versions(LocalRepository& repository, ObjectFetcher& fetcher,
+                                  const StatusPaths& changes) {
+  const auto index = EncodedIndex::read(repository.get_index_path(), repository.get_algorithm());
+  check_merged(index);
+  // Every tracked file that is ignored would count as deleted.
+  if (index.records.empty() && !changes.staged.empty()) {
+    throw Error(ErrorCode::conflict,
+                "nothing was submitted: the index is empty; 'git reset' creates it again");
+  }
+  std::vector<std::string> paths = changes.tracked;
+  std::ranges::copy(changes.untracked, std::back_inserter(paths));
+  sort_and_deduplicate(paths);
+  check_in_profile(repository, fetcher, index, paths);
+  IndexEdits entries;
+  // After `git rm --cached`, a file that is ignored stays in the working tree.
+  for (const std::string& path : changes.staged) {
+    if (index.find(path) == nullptr && !std::ranges::binary_search(changes.untracked, path)) {
+      entries[path] = std::nullopt;
+    }
+  }
+  const auto is_stored = [&](const std::string& path) { return entries.contains(path); };
+  std::erase_if(paths, is_stored);
+  entries.merge(store_large_files(repository, index, paths, fetcher.get_progress()));
+  std::erase_if(paths, is_stored);
   entries.merge(store_files(repository, index, paths));
   return entries;
 }
@@ -120,14 +155,14 @@ git::ObjectId create_commit(LocalRepository& repository, ObjectFetcher& fetcher,
 }
 
 std::vector<std::string> commit_files(LocalRepository& repository, ObjectFetcher& fetcher,
-                                      const std::vector<std::string>& paths,
-                                      const std::string& message, bool skips_verification) {
-  if (paths.empty()) {
+                                      const StatusPaths& changes, const std::string& message,
+                                      bool skips_verification) {
+  if (changes.tracked.empty() && changes.untracked.empty()) {
     return {};
   }
   repository.get_reflog().prefetch_signature();
   const Head head = repository.read_head();
-  IndexEdits entries = store_working_versions(repository, paths, fetcher.get_progress());
+  IndexEdits entries = store_working_versions(repository, fetcher, changes);
   git::TreeEdits edits;
   for (const auto& [path, entry] : entries) {
     edits[path] = entry ? std::optional(git::PathEntry{entry->mode, entry->id}) : std::nullopt;
@@ -146,10 +181,12 @@ std::vector<std::string> commit_files(LocalRepository& repository, ObjectFetcher
   }
   if (has_commit_hook(repository.get_hooks())) {
     run_git_commit(repository, fetcher, changed_paths, message, skips_verification);
+    record_pending_commit(repository.get_directory(), repository.read_head().commit.value());
   } else {
     store_local_objects(repository, objects);
-    reset_head(repository, head, create_commit(repository, fetcher, tree, *head.commit, message),
-               "commit: " + message.substr(0, message.find('\n')));
+    const git::ObjectId commit = create_commit(repository, fetcher, tree, *head.commit, message);
+    record_pending_commit(repository.get_directory(), commit);
+    reset_head(repository, head, commit, "commit: " + message.substr(0, message.find('\n')));
   }
   return changed_paths;
 }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "client/fetch/object_fetcher.h"
+#include "client/workspace/files/changed_paths.h"
 
 namespace weir::client {
 
@@ -16,11 +17,12 @@ git::ObjectId create_commit(LocalRepository& repository, ObjectFetcher& fetcher,
                             const git::ObjectId& tree, const git::ObjectId& parent,
                             const std::string& message);
 
-// Stages the working versions of the sorted `paths`, and commits those alone on top of HEAD, with
-// Git's hooks. Returns the paths that the commit changes; if there are none, it makes no commit.
-// The caller holds the WorkspaceLock.
+// Stages the working versions of the paths of `changes`, and commits those alone on top of HEAD,
+// with Git's hooks. Returns the paths that the commit changes; if there are none, it makes no
+// commit. Throws conflict for a path outside the profile, unless it is a new file. The caller holds
+// the WorkspaceLock.
 std::vector<std::string> commit_files(LocalRepository& repository, ObjectFetcher& fetcher,
-                                      const std::vector<std::string>& paths,
-                                      const std::string& message, bool skips_verification);
+                                      const StatusPaths& changes, const std::string& message,
+                                      bool skips_verification);
 
 }  // namespace weir::client

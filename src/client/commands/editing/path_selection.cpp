@@ -1,9 +1,7 @@
 #include "client/commands/editing/path_selection.h"
 
-#include "client/commands/lock_patterns.h"
 #include "client/store/paths.h"
 #include "git/object_walk.h"
-#include "git/patterns.h"
 #include "platform/directory.h"
 #include "util/algorithm.h"
 
@@ -19,6 +17,10 @@ std::vector<std::string_view> list_enclosing_paths(std::string_view path) {
   return paths;
 }
 
+bool is_match(const Glob& glob, std::string_view path) {
+  return glob.get_pattern() == path || glob.matches(path);
+}
+
 }  // namespace
 
 PathSelection::PathSelection(LocalRepository& repository, ObjectFetcher& fetcher,
@@ -31,8 +33,8 @@ PathSelection::PathSelection(LocalRepository& repository, ObjectFetcher& fetcher
         !(head && git::find_path(objects, git::peel_to_tree(objects, *head), pattern))) {
       absent_patterns_.insert(pattern);
     }
-    if (is_glob(pattern) && absent_patterns_.contains(pattern)) {
-      globs_.push_back(pattern);
+    if (has_wildcard(pattern) && absent_patterns_.contains(pattern)) {
+      globs_.emplace_back(fetcher, pattern);
     } else {
       literals_.insert(pattern);
     }
@@ -42,14 +44,12 @@ PathSelection::PathSelection(LocalRepository& repository, ObjectFetcher& fetcher
 bool PathSelection::contains(std::string_view path) const {
   return std::ranges::any_of(list_enclosing_paths(path),
                              [&](std::string_view name) { return literals_.contains(name); }) ||
-         std::ranges::any_of(globs_, [&](const std::string& glob) {
-           return glob == path || git::match_glob(glob, path);
-         });
+         std::ranges::any_of(globs_, [&](const Glob& glob) { return is_match(glob, path); });
 }
 
 std::vector<std::string> PathSelection::list_roots() const {
   std::vector<std::string> roots(literals_.begin(), literals_.end());
-  std::ranges::transform(globs_, std::back_inserter(roots), get_literal_directory);
+  std::ranges::transform(globs_, std::back_inserter(roots), &Glob::get_directory);
   sort_and_deduplicate(roots);
   return roots;
 }
@@ -57,15 +57,15 @@ std::vector<std::string> PathSelection::list_roots() const {
 std::vector<std::string> PathSelection::list_unmatched_patterns(
     const std::vector<std::string>& paths) const {
   auto literals = literals_;
-  std::vector<std::string> patterns = globs_;
+  std::vector<Glob> globs = globs_;
   for (const std::string& path : paths) {
     for (const std::string_view name : list_enclosing_paths(path)) {
       literals.erase(std::string(name));
     }
-    std::erase_if(patterns, [&](const std::string& glob) {
-      return glob == path || git::match_glob(glob, path);
-    });
+    std::erase_if(globs, [&](const Glob& glob) { return is_match(glob, path); });
   }
+  std::vector<std::string> patterns;
+  std::ranges::transform(globs, std::back_inserter(patterns), &Glob::get_pattern);
   patterns.insert(patterns.end(), literals.begin(), literals.end());
   return patterns;
 }

@@ -2,14 +2,15 @@
 
 #include <set>
 
-#include "client/fetch/object_fetcher.h"
+#include "client/commands/lock_patterns.h"
 
 namespace weir::client {
 
 // The files, directories and globs that a user has named, as paths from the root.
 class PathSelection {
  public:
-  // A pattern is a glob only if no entry of HEAD or of the working tree has that name.
+  // A pattern is a glob only if it has a wildcard, and no entry of HEAD or of the working tree has
+  // that name. So a name with brackets keeps its meaning once its file is gone.
   PathSelection(LocalRepository& repository, ObjectFetcher& fetcher,
                 const std::vector<std::string>& patterns);
 
@@ -24,7 +25,7 @@ class PathSelection {
 
  private:
   std::set<std::string, std::less<>> literals_;
-  std::vector<std::string> globs_;
+  std::vector<Glob> globs_;
   std::set<std::string> absent_patterns_;
 };
 

@@ -1,10 +1,11 @@
 #include "client/commands/editing/revert.h"
 
-#include <absl/strings/str_split.h>
-
 #include <ranges>
 
 #include "client/commands/editing/path_selection.h"
+#include "client/commands/editing/pending_commits.h"
+#include "client/commands/editing/profile_check.h"
+#include "client/commands/editing/revert_marker.h"
 #include "client/commands/editing/scratch_index.h"
 #include "client/commands/locks.h"
 #include "client/commands/workspace_lock.h"
@@ -15,48 +16,12 @@
 #include "client/workspace/files/lockable.h"
 #include "client/workspace/history/special_refs.h"
 #include "client/workspace/history/unsubmitted_commits.h"
-#include "platform/deferred_signals.h"
 #include "platform/write_guard.h"
 #include "util/algorithm.h"
 #include "util/text.h"
 
 namespace weir::client {
 namespace {
-
-Path get_marker_path(const GitDirectory& directory) {
-  return directory.git_dir / "weir-revert";
-}
-
-std::vector<std::string> read_marker(const GitDirectory& directory) {
-  return absl::StrSplit(read_file_if_exists(get_marker_path(directory)).value_or(""), '\0',
-                        absl::SkipEmpty());
-}
-
-void write_marker(const GitDirectory& directory, const std::vector<std::string>& paths) {
-  if (paths.empty()) {
-    remove_file(get_marker_path(directory));
-    return;
-  }
-  Bytes content;
-  for (const std::string& path : paths) {
-    content.append(path).push_back('\0');
-  }
-  write_file_atomically(get_marker_path(directory), content);
-}
-
-// Runs `change_files` under the marker. The paths of an earlier marker stay unless `selection`
-// covers them.
-void run_under_marker(const GitDirectory& directory, const PathSelection& selection,
-                      std::vector<std::string> paths, absl::FunctionRef<void()> change_files) {
-  std::vector<std::string> earlier_paths = read_marker(directory);
-  std::ranges::copy(earlier_paths, std::back_inserter(paths));
-  sort_and_deduplicate(paths);
-  const DeferredSignals deferred_signals;
-  write_marker(directory, paths);
-  change_files();
-  std::erase_if(earlier_paths, [&](const std::string& path) { return selection.contains(path); });
-  write_marker(directory, earlier_paths);
-}
 
 // Such a program would go on writing to the copy, or to a removed file.
 void check_no_writer(const WorkingDirectory& tree, const std::vector<std::string>& paths) {
@@ -74,33 +39,43 @@ void check_no_writer(const WorkingDirectory& tree, const std::vector<std::string
   }
 }
 
-// Removes each replaced file that was HEAD's version, so that it does not hide an earlier copy. No
-// program writes to a copy, so this comparison cannot miss a save.
+bool has_content(const FileComparator& comparator, const RevertedCopy& copy,
+                 const git::ObjectId& id) {
+  const Directory parent = Directory::open_root(copy.location.parent_path());
+  const std::string name = copy.location.filename().string();
+  return comparator.has_content({parent, copy.path, name.c_str(),
+                                 parent.get_status(name.c_str()).value(), copy.location.string()},
+                                id);
+}
+
+// Removes each file that a restoration has replaced and that was HEAD's version, so that it does
+// not hide an earlier copy. No program writes to a copy, so this comparison cannot miss a save.
 void drop_unedited_copies(LocalRepository& repository, ObjectFetcher& fetcher,
-                          std::vector<RestoredFile>& files) {
+                          const RevertMarker& marker) {
   const FetchingReader reader(repository, fetcher);
   const std::optional<git::ObjectId> head = repository.read_head().commit;
   const WorkingDirectory tree(repository);
   const auto index = EncodedIndex::read(repository.get_index_path(), repository.get_algorithm());
   const Attributes attributes = tree.get_checkin_attributes(index);
-  for (RestoredFile& file : files) {
-    const auto version =
-        head && file.replaced
-            ? git::find_path(reader, git::peel_to_tree(reader, *head), file.source.path)
-            : std::nullopt;
-    if (!version) {
-      continue;
+  for (const RevertedCopy& copy : list_reverted_copies(repository.get_directory())) {
+    const auto entry = marker.find(copy.path);
+    const auto version = head && entry != marker.end() && copy.number > entry->second
+                             ? git::find_path(reader, git::peel_to_tree(reader, *head), copy.path)
+                             : std::nullopt;
+    if (version && has_content(FileComparator(tree, attributes), copy, version->id)) {
+      remove_file(copy.location);
     }
-    const Path& location = file.replaced->location;
-    const Directory parent = Directory::open_root(location.parent_path());
-    const std::string name = location.filename().string();
-    if (FileComparator(tree, attributes)
-            .has_content({parent, file.source.path, name.c_str(),
-                          parent.get_status(name.c_str()).value(), location.string()},
-                         version->id)) {
-      parent.remove_file(name.c_str());
-      file.replaced.reset();
-    }
+  }
+}
+
+// Calls `visit` for each entry below the directory `path`, if that is one. Children come first.
+void visit_entries_below(const Directory& root, const std::string& path,
+                         absl::FunctionRef<void(const std::string&, bool is_directory)> visit) {
+  const std::optional<Directory> directory = root.open_below(path + '/');
+  for (const std::string& name : directory ? directory->list_names() : std::vector<std::string>()) {
+    const std::optional<FileStatus> status = directory->get_status(name.c_str());
+    visit_entries_below(root, join_path(path, name), visit);
+    visit(join_path(path, name), status && status->is_directory());
   }
 }
 
@@ -112,17 +87,24 @@ class Reverter {
         fetcher_(fetcher),
         selection_(selection),
         head_(repository.read_head()),
-        commits_(list_unsubmitted_commits(repository)),
+        marker_(recover_revert_marker(repository.get_directory())),
+        changes_(list_changed_paths(repository, selection.list_roots())),
         index_(EncodedIndex::read(repository.get_index_path(), repository.get_algorithm())) {}
 
   std::vector<RevertedFile> revert() {
     check_merged(index_);
+    select_commits();
     select_files();
+    select_written_files();
     const git::ObjectId new_tip = rewrite_own_commits();
-    fetch_base_versions();
+    fetch_versions(written_versions_);
     check_no_writer(tree_, paths_);
     std::vector<RevertedFile> files;
-    run_under_marker(repository_.get_directory(), selection_, paths_, [&] {
+    RevertMarker entries;
+    for (const std::string& path : paths_) {
+      entries[path] = 0;
+    }
+    run_under_marker(repository_.get_directory(), selection_, entries, [&] {
       if (paths_.empty()) {
         return;
       }
@@ -144,21 +126,38 @@ class Reverter {
     return entry && entry->mode != git::kModeTree ? entry : std::nullopt;
   }
 
-  void select_files() {
-    committed_versions_ = list_base_versions(repository_, fetcher_, commits_);
-    std::erase_if(committed_versions_, [&](const auto& edit) {
+  git::TreeEdits list_selected_base_versions() const {
+    git::TreeEdits versions = list_base_versions(repository_, fetcher_, commits_);
+    std::erase_if(versions, [&](const auto& edit) {
       const auto is_gitlink = [](const auto& entry) {
         return entry && entry->mode == git::kModeGitlink;
       };
       return !selection_.contains(edit.first) || is_gitlink(edit.second) ||
              is_gitlink(find_file(*head_.commit, edit.first));
     });
-    base_versions_ = committed_versions_;
-    for (const auto& [path, version] : base_versions_) {
-      check_outside_sparse_directories(index_, path);
+    return versions;
+  }
+
+  // Only a revert that would rewrite a commit needs the server.
+  void select_commits() {
+    commits_ = list_unsubmitted_commits(repository_);
+    if (list_selected_base_versions().empty()) {
+      return;
     }
-    const StatusPaths changes = list_changed_paths(repository_, selection_.list_roots());
-    for (const auto* paths : {&changes.tracked, &changes.untracked}) {
+    const git::ObjectId assumed_base = commits_.base;
+    commits_ = query_unsubmitted_commits(repository_, fetcher_.get_progress());
+    if (commits_.base != assumed_base) {
+      fetcher_.get_progress().warn(fmt::format(
+          "commit {0:.12} has landed on the server, so its changes stay; 'weir undo {0:.12}' "
+          "reverses them",
+          commits_.base));
+    }
+    committed_versions_ = list_selected_base_versions();
+  }
+
+  void select_files() {
+    base_versions_ = committed_versions_;
+    for (const auto* paths : {&changes_.tracked, &changes_.untracked}) {
       for (const std::string& path : *paths) {
         if (selection_.contains(path)) {
           base_versions_.try_emplace(path, find_file(commits_.base, path));
@@ -166,11 +165,48 @@ class Reverter {
       }
     }
     std::ranges::copy(std::views::keys(base_versions_), std::back_inserter(paths_));
-    std::vector<std::string> known_paths = read_marker(repository_.get_directory());
-    std::ranges::copy(paths_, std::back_inserter(known_paths));
+    std::vector<std::string> known_paths = paths_;
+    std::ranges::copy(std::views::keys(marker_), std::back_inserter(known_paths));
     std::ranges::copy(read_held_paths(repository_.get_directory()),
                       std::back_inserter(known_paths));
     selection_.check_patterns_exist(known_paths, "nothing was reverted");
+  }
+
+  void select_written_files() {
+    for (const auto& [path, version] : base_versions_) {
+      if (!profile_.is_outside(path)) {
+        if (version) {
+          check_path_free(path);
+          written_versions_[path] = version;
+        }
+      } else if (committed_versions_.contains(path) ||
+                 std::ranges::binary_search(changes_.staged, path)) {
+        // Git may at any time merge the entry of an absent file into that of its directory.
+        if (!profile_.has_file(path) && !marker_.contains(path)) {
+          ProfileCheck::refuse_path(path, "nothing was reverted");
+        }
+        check_outside_sparse_directories(index_, path);
+      }
+    }
+  }
+
+  // Throws conflict if the file `path` has no room once the selected files are gone.
+  void check_path_free(const std::string& path) const {
+    const auto check_selected = [&](const std::string& obstacle) {
+      if (!base_versions_.contains(obstacle)) {
+        throw Error(ErrorCode::conflict,
+                    "nothing was reverted: {} is in the way of {}; revert it too, or move it",
+                    quote_text(obstacle), quote_text(path));
+      }
+    };
+    if (const auto obstacle = tree_.root.find_non_directory(get_parent_prefix(path))) {
+      check_selected(*obstacle);
+    }
+    visit_entries_below(tree_.root, path, [&](const std::string& child, bool is_directory) {
+      if (!is_directory) {
+        check_selected(child);
+      }
+    });
   }
 
   git::ObjectId rewrite_own_commits() const {
@@ -184,18 +220,16 @@ class Reverter {
     return tip;
   }
 
-  void fetch_base_versions() const {
+  void fetch_versions(const git::TreeEdits& versions) const {
     std::vector<RequestedBlob> blobs;
-    for (const auto& [path, version] : base_versions_) {
-      if (version) {
-        blobs.push_back({version->id});
-      }
+    for (const auto& version : std::views::values(versions)) {
+      blobs.push_back({version->id});
     }
     throw_if_missing(fetcher_.fetch_objects(std::move(blobs)));
   }
 
-  bool has_content(const FileComparator& comparator, const std::string& path,
-                   const git::ObjectId& id) const {
+  bool is_working_version(const FileComparator& comparator, const std::string& path,
+                          const git::ObjectId& id) const {
     const std::optional<Directory> parent = tree_.root.open_below(get_parent_prefix(path));
     const std::string name(get_base_name(path));
     const auto status = parent ? parent->get_status(name.c_str()) : std::nullopt;
@@ -203,41 +237,56 @@ class Reverter {
            comparator.has_content({*parent, path, name.c_str(), *status}, id);
   }
 
-  // Keeps the stored `version` of `file`, unless it is the base's or that of the working file.
-  void keep_stored_version(CopyWriter& writer, const Attributes& attributes, RevertedFile& file,
-                           const std::optional<git::PathEntry>& version) const {
-    const std::optional<git::PathEntry>& base = base_versions_.at(file.path);
-    if (!version || (base && base->id == version->id) ||
-        has_content(FileComparator(tree_, attributes), file.path, version->id)) {
-      return;
+  // Keeps the stored version of each file under one new number, unless it is the base's or that of
+  // the working file. If an interrupted revert has kept it, a second copy would hide a later one.
+  void keep_stored_versions(
+      std::vector<RevertedFile>& files,
+      absl::FunctionRef<std::optional<git::PathEntry>(const std::string&)> find_version) const {
+    const Attributes attributes = tree_.get_checkin_attributes(index_);
+    const FileComparator comparator(tree_, attributes);
+    git::TreeEdits versions;
+    for (const auto& [path, base] : base_versions_) {
+      const std::optional<git::PathEntry> version = find_version(path);
+      if (version && !(base && base->id == version->id) &&
+          !is_working_version(comparator, path, version->id)) {
+        versions[path] = version;
+      }
     }
-    fetcher_.fetch_object(version->id);
-    file.copies.push_back(writer.write_file(file.path, [&](Sink& output) {
-      write_converted_blob(tree_.objects, version->id, attributes.get_conversion(file.path),
-                           output);
-    }));
+    if (!marker_.empty()) {
+      for (const RevertedCopy& copy : list_reverted_copies(repository_.get_directory())) {
+        if (marker_.contains(copy.path) && versions.contains(copy.path) &&
+            has_content(comparator, copy, versions.at(copy.path)->id)) {
+          versions.erase(copy.path);
+        }
+      }
+    }
+    fetch_versions(versions);
+    const ExportedFiles exported(repository_, versions);
+    CopyWriter writer(repository_.get_directory());
+    for (RevertedFile& file : files) {
+      if (versions.contains(file.path)) {
+        file.copies.push_back(writer.adopt_file(file.path, exported.get_location(file.path)));
+      }
+    }
   }
 
   std::vector<RevertedFile> keep_copies() const {
-    const GitDirectory& directory = repository_.get_directory();
-    const Attributes attributes = tree_.get_checkin_attributes(index_);
-    std::vector<RevertedFile> files(paths_.size());
+    std::vector<RevertedFile> files;
+    files.reserve(paths_.size());
+    for (const std::string& path : paths_) {
+      files.push_back({path});
+    }
     // Each pass has a number of its own, so the latest version of a file has the greatest.
-    CopyWriter committed_writer(directory);
-    for (size_t index = 0; index < files.size(); ++index) {
-      files[index].path = paths_[index];
-      keep_stored_version(committed_writer, attributes, files[index],
-                          find_file(*head_.commit, paths_[index]));
-    }
-    CopyWriter staged_writer(directory);
-    for (RevertedFile& file : files) {
-      const IndexRecord* record = index_.find(file.path);
-      if (record != nullptr && !record->is_intent_to_add() &&
-          record->get_version() != find_file(*head_.commit, file.path)) {
-        keep_stored_version(staged_writer, attributes, file, record->get_version());
-      }
-    }
-    CopyWriter working_writer(directory);
+    keep_stored_versions(files,
+                         [&](const std::string& path) { return find_file(*head_.commit, path); });
+    keep_stored_versions(files, [&](const std::string& path) {
+      const IndexRecord* record = index_.find(path);
+      return record != nullptr && !record->is_intent_to_add() &&
+                     record->get_version() != find_file(*head_.commit, path)
+                 ? std::optional(record->get_version())
+                 : std::nullopt;
+    });
+    CopyWriter working_writer(repository_.get_directory());
     for (RevertedFile& file : files) {
       const std::optional<RevertedCopy> copy = working_writer.move_file(tree_.root, file.path);
       if (copy) {
@@ -253,36 +302,41 @@ class Reverter {
   }
 
   void reset_index() const {
-    IndexEdits edits;
-    for (const auto& [path, version] : base_versions_) {
-      edits[path] =
-          version
-              ? std::optional(IndexEntry{.path = path, .id = version->id, .mode = version->mode})
-              : std::nullopt;
-    }
-    edit_index(repository_, [&](const EncodedIndex& /*index*/) { return edits; });
-  }
-
-  // New files may have made a directory of a name that was a file.
-  void remove_directories_in_the_way() const {
-    const Path& root = repository_.get_directory().work_tree;
-    for (const std::string& path : paths_) {
-      std::vector<std::string> directories;
-      for (auto prefix = get_parent_prefix(path); !prefix.empty();
-           prefix = get_parent_prefix(prefix)) {
-        directories.emplace_back(strip_trailing_slash(prefix));
-        if (base_versions_.contains(directories.back())) {
-          for (const std::string& directory : directories) {
-            try_remove_empty_directory(root / directory);
-          }
+    edit_index(repository_, [&](const EncodedIndex& index) {
+      IndexEdits edits;
+      for (const auto& [path, version] : base_versions_) {
+        const bool is_outside = !written_versions_.contains(path);
+        if (!version) {
+          edits[path] = std::nullopt;
+        } else if (!is_outside || index.find(path) != nullptr ||
+                   std::ranges::binary_search(changes_.staged, path)) {
+          edits[path] = IndexEntry{
+              .path = path, .id = version->id, .mode = version->mode, .skips_worktree = is_outside};
         }
       }
-    }
+      return edits;
+    });
   }
 
   void write_base_versions() const {
-    remove_directories_in_the_way();
-    const std::vector<std::string> occupied_paths = write_absent_files(repository_, base_versions_);
+    const ExportedFiles exported(repository_, written_versions_);
+    const std::vector<std::string>& paths = exported.get_paths();
+    // New files may have made a directory of a name that was a file.
+    const Path& root = repository_.get_directory().work_tree;
+    for (const std::string& path : paths) {
+      visit_entries_below(tree_.root, path, [&](const std::string& child, bool /*is_directory*/) {
+        try_remove_empty_directory(root / child);
+      });
+      try_remove_empty_directory(root / path);
+    }
+    std::vector<std::string> occupied_paths(paths.size());
+    run_syncs(paths.size(), [&](size_t index) {
+      const std::string& path = paths[index];
+      if (!install_file(tree_.root, path, exported.get_location(path), SourceUse::consume)) {
+        occupied_paths[index] = path;
+      }
+    });
+    std::erase(occupied_paths, "");
     if (!occupied_paths.empty()) {
       fetcher_.get_progress().warn("these were saved during the revert, and were kept:" +
                                    format_list(occupied_paths));
@@ -294,12 +348,16 @@ class Reverter {
   ObjectFetcher& fetcher_;
   const PathSelection& selection_;
   const Head head_;
-  const UnsubmittedCommits commits_;
+  const RevertMarker marker_;  // Of an interrupted command.
+  const StatusPaths changes_;  // Git may rewrite the index for it, so it precedes `index_`.
   const EncodedIndex index_;
+  const ProfileCheck profile_{repository_, index_};
   const FetchingReader reader_{repository_, fetcher_};
   const WorkingDirectory tree_{repository_};
+  UnsubmittedCommits commits_;
   git::TreeEdits base_versions_;       // Of every file to revert.
   git::TreeEdits committed_versions_;  // Those of them whose file `commits_` change.
+  git::TreeEdits written_versions_;    // Those of them that exist and are in the profile.
   std::vector<std::string> paths_;     // The keys of `base_versions_`.
 };
 
@@ -328,26 +386,22 @@ std::vector<std::string> unlock_selected_files(LocalRepository& repository, Obje
   return paths.empty() ? paths : unlock_paths(repository, fetcher, paths, {});
 }
 
-void check_no_interrupted_revert(const GitDirectory& directory) {
-  if (const std::vector<std::string> paths = read_marker(directory); !paths.empty()) {
-    throw Error(
-        ErrorCode::conflict,
-        "nothing was submitted, because a 'weir revert' of these files was interrupted; run "
-        "it again first:{}",
-        format_list(paths));
-  }
-}
-
 std::vector<RestoredFile> restore_files(LocalRepository& repository, ObjectFetcher& fetcher,
                                         const std::vector<std::string>& patterns,
                                         std::optional<uint64_t> number) {
   const WorkspaceLock lock(repository, fetcher);
   const GitDirectory& directory = repository.get_directory();
   const PathSelection selection(repository, fetcher, patterns);
+  RevertMarker earlier_marker = recover_revert_marker(directory);
+  const std::vector<RevertedCopy> copies = list_reverted_copies(directory);
+  RevertMarker marker;
   std::map<std::string, RevertedCopy> sources;
-  for (const RevertedCopy& copy : list_reverted_copies(directory)) {
-    if (selection.contains(copy.path) && number.value_or(copy.number) == copy.number) {
+  for (const RevertedCopy& copy : copies) {
+    const uint64_t earlier_limit = earlier_marker[copy.path];
+    const uint64_t limit = earlier_limit != 0 ? earlier_limit : copies.back().number;
+    if (selection.contains(copy.path) && (number ? copy.number == *number : copy.number <= limit)) {
       sources[copy.path] = copy;
+      marker[copy.path] = std::max(limit, copy.number);
     }
   }
   const auto keys = std::views::keys(sources);
@@ -360,14 +414,21 @@ std::vector<RestoredFile> restore_files(LocalRepository& repository, ObjectFetch
   const WorkingDirectory tree(repository);
   check_no_writer(tree, paths);
   std::vector<RestoredFile> files;
-  run_under_marker(directory, selection, paths, [&] {
+  run_under_marker(directory, selection, marker, [&] {
     CopyWriter writer(directory);
     for (const auto& [path, source] : sources) {
       files.push_back({source, writer.move_file(tree.root, path)});
-      restore_copy(tree.root, source);
+      if (!install_file(tree.root, path, source.location, SourceUse::keep)) {
+        throw Error(ErrorCode::conflict, "another entry is in the way of {}", quote_text(path));
+      }
     }
+    drop_unedited_copies(repository, fetcher, marker);
   });
-  drop_unedited_copies(repository, fetcher, files);
+  for (RestoredFile& file : files) {
+    if (file.replaced && get_entry_type(file.replaced->location) == FileType::absent) {
+      file.replaced.reset();
+    }
+  }
   return files;
 }
 

@@ -2,14 +2,14 @@
 //
 // Safety argument. The steps are, each durable before the next starts:
 //   1. Fetch the versions to return to. Nothing visible has changed.
-//   2. Write the marker weir-revert, which lists the paths.
+//   2. Write the marker (revert_marker.h), which lists the paths.
 //   3. Copy each committed or staged version that the file no longer has, and move the file itself
 //      into the copies (reverted_copies.h).
 //   4. Update the index, then rewrite the unsubmitted commits.
-//   5. Write the files, without replacing any that was saved meanwhile.
+//   5. Rename complete files into place, without replacing any that was saved meanwhile.
 //   6. Remove the marker.
 // So every version has a name at every moment, and a repetition finishes the work. After a kill a
-// file may be absent or partly written. The marker keeps `weir submit -m` from landing that.
+// file may be absent. The marker keeps `weir submit -m` from landing that.
 
 #pragma once
 
@@ -46,8 +46,5 @@ struct RestoredFile {
 std::vector<RestoredFile> restore_files(LocalRepository& repository, ObjectFetcher& fetcher,
                                         const std::vector<std::string>& patterns,
                                         std::optional<uint64_t> number);
-
-// Throws conflict, naming the files, if a revert or a restoration was killed or has failed midway.
-void check_no_interrupted_revert(const GitDirectory& directory);
 
 }  // namespace weir::client

@@ -5,8 +5,6 @@
 #include <algorithm>
 
 #include "client/store/paths.h"
-#include "client/store/staged_file.h"
-#include "platform/random.h"
 #include "util/text.h"
 
 namespace weir::client {
@@ -47,27 +45,42 @@ void duplicate_entry(const Path& source, const Path& destination) {
   output.sync();
 }
 
-// A name beside a file of the working tree, for its content while that is being copied.
-std::string make_temporary_name() {
-  return fmt::format(".weir-revert-{:016x}", generate_nonce());
+// The names beside `path` for the content that is leaving it, and for that which is arriving. They
+// depend only on the path, so a repeated command finds them.
+std::string make_outgoing_name(const std::string& path) {
+  return fmt::format(".weir-revert-{:016x}", compute_checksum(path));
+}
+
+std::string make_incoming_name(const std::string& path) {
+  return fmt::format(".weir-restore-{:016x}", compute_checksum(path));
+}
+
+// Moves the file or link `name`, durably, also to another file system. No program may write to it.
+void move_entry(const Directory& parent, const std::string& name, const Path& destination) {
+  const Path source = parent.get_short_path() / name;
+  parent.sync_file(name.c_str());
+  if (!try_move_entry(source, destination)) {
+    absl::Cleanup remove_partial_file = [&] { try_remove_file(destination); };
+    duplicate_entry(source, destination);
+    std::move(remove_partial_file).Cancel();
+  }
+  sync_directory(destination.parent_path());
+  parent.remove_file(name.c_str());
 }
 
 // As in a mount. The rename comes first, so that no save can reach the file that is removed.
-void move_across_file_systems(const Directory& parent, const std::string& name,
-                              const Path& destination) {
-  const std::string temporary_name = make_temporary_name();
+void move_across_file_systems(const Directory& parent, const RevertedCopy& copy) {
+  const std::string name(get_base_name(copy.path));
+  const std::string temporary_name = make_outgoing_name(copy.path);
   if (parent.rename_entry(name.c_str(), temporary_name.c_str()) != RenameResult::renamed) {
     throw Error(ErrorCode::conflict, "{} was moved during the revert", quote_text(name));
   }
   try {
-    duplicate_entry(parent.get_short_path() / temporary_name, destination);
-    sync_directory(destination.parent_path());
+    move_entry(parent, temporary_name, copy.location);
   } catch (const Error&) {
-    try_remove_file(destination);
     parent.rename_entry(temporary_name.c_str(), name.c_str());
     throw;
   }
-  parent.remove_file(temporary_name.c_str());
 }
 
 }  // namespace
@@ -119,39 +132,48 @@ std::optional<RevertedCopy> CopyWriter::move_file(const Directory& root, const s
   if (try_move_entry(parent->get_short_path() / name, copy.location)) {
     sync_directory(copy.location.parent_path());
   } else {
-    move_across_file_systems(*parent, name, copy.location);
+    move_across_file_systems(*parent, copy);
   }
   parent->sync();
   return copy;
 }
 
-RevertedCopy CopyWriter::write_file(const std::string& path,
-                                    absl::FunctionRef<void(Sink&)> write_content) {
-  StagedFile file(directory_.get_objects_directory() / "pack");
-  write_content(file.get_file());
-  file.get_file().sync();
+RevertedCopy CopyWriter::adopt_file(const std::string& path, const Path& source) {
   RevertedCopy copy = allocate_copy(path);
-  file.rename_to(copy.location);
-  sync_directory(copy.location.parent_path());
+  move_entry(Directory::open_root(source.parent_path()), source.filename().string(), copy.location);
   return copy;
 }
 
-void restore_copy(const Directory& root, const RevertedCopy& copy) {
-  const std::optional<Directory> parent = root.create_below(get_parent_prefix(copy.path));
-  if (!parent) {
-    throw Error(ErrorCode::conflict, "a file is in the way of a directory of {}",
-                quote_text(copy.path));
+void CopyWriter::recover_temporary_files(const Directory& root, const std::string& path) {
+  if (const std::optional<Directory> parent = root.open_below(get_parent_prefix(path))) {
+    parent->remove_file(make_incoming_name(path).c_str());
+    if (const std::string name = make_outgoing_name(path); parent->get_status(name.c_str())) {
+      move_entry(*parent, name, allocate_copy(path).location);
+    }
+    parent->sync();
   }
-  const std::string temporary_name = make_temporary_name();
+}
+
+bool install_file(const Directory& root, const std::string& path, const Path& source,
+                  SourceUse use) {
+  const std::optional<Directory> parent = root.create_below(get_parent_prefix(path));
+  if (!parent) {
+    return false;
+  }
+  const std::string temporary_name = make_incoming_name(path);
+  const Path temporary_path = parent->get_short_path() / temporary_name;
   const absl::Cleanup remove_temporary_file = [&] {
     parent->try_remove_file(temporary_name.c_str());
   };
-  duplicate_entry(copy.location, parent->get_short_path() / temporary_name);
-  const std::string name(get_base_name(copy.path));
-  if (parent->rename_entry(temporary_name.c_str(), name.c_str()) != RenameResult::renamed) {
-    throw Error(ErrorCode::conflict, "another entry is in the way of {}", quote_text(copy.path));
+  if (use == SourceUse::consume && try_move_entry(source, temporary_path)) {
+    parent->sync_file(temporary_name.c_str());
+  } else {
+    duplicate_entry(source, temporary_path);
   }
+  const std::string name(get_base_name(path));
+  const RenameResult result = parent->rename_entry(temporary_name.c_str(), name.c_str());
   parent->sync();
+  return result == RenameResult::renamed;
 }
 
 }  // namespace weir::client

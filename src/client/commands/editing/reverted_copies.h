@@ -27,8 +27,11 @@ class CopyWriter {
   // a later one is a new file. A kill leaves the content under one name or the other. Returns
   // nullopt if there is no file.
   std::optional<RevertedCopy> move_file(const Directory& root, const std::string& path);
-  // The copy has the bytes that `write_content` writes.
-  RevertedCopy write_file(const std::string& path, absl::FunctionRef<void(Sink&)> write_content);
+  // Makes the file or link `source`, which is outside the working tree, the copy of `path`.
+  RevertedCopy adopt_file(const std::string& path, const Path& source);
+  // After a kill, finishes a move_file() of `path`, and removes the temporary file of an
+  // install_file().
+  void recover_temporary_files(const Directory& root, const std::string& path);
 
  private:
   RevertedCopy allocate_copy(const std::string& path);
@@ -37,8 +40,11 @@ class CopyWriter {
   uint64_t number_ = 0;
 };
 
-// Gives the working tree `root` a writable duplicate of `copy`, durably. Throws conflict if its
-// path has an entry.
-void restore_copy(const Directory& root, const RevertedCopy& copy);
+enum class SourceUse : uint8_t { keep, consume };
+
+// Gives `path` in the working tree `root` the content of the file or link `source`, atomically and
+// durably. Returns false, and replaces nothing, if another entry is in the way. Thread-safe.
+bool install_file(const Directory& root, const std::string& path, const Path& source,
+                  SourceUse use);
 
 }  // namespace weir::client

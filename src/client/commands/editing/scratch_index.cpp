@@ -13,9 +13,10 @@ namespace {
 // The destructor removes the file. The next one replaces that of a killed process.
 class ScratchIndex {
  public:
-  // It has the entries of `paths`, and of the attribute files that apply to them.
+  // It has the entries of `paths`, and of the attribute files that apply to them. `versions` takes
+  // priority over `index`.
   ScratchIndex(const LocalRepository& repository, const EncodedIndex& index,
-               const std::vector<std::string>& paths)
+               const std::vector<std::string>& paths, const git::TreeEdits& versions = {})
       : directory_(repository.get_directory()),
         path_(directory_.git_dir / "weir-scratch-index"),
         has_index_hook_(repository.get_hooks().contains("post-index-change")) {
@@ -30,7 +31,10 @@ class ScratchIndex {
     }
     Index scratch;
     for (const std::string& path : copied_paths) {
-      if (const IndexRecord* record = index.find(path)) {
+      if (const auto version = versions.find(path); version != versions.end() && version->second) {
+        scratch.entries.push_back(
+            {.path = path, .id = version->second->id, .mode = version->second->mode});
+      } else if (const IndexRecord* record = index.find(path)) {
         scratch.entries.push_back(
             {.path = path, .id = record->get_id(), .mode = record->get_mode()});
       }
@@ -106,31 +110,22 @@ IndexEdits store_files(LocalRepository& repository, const EncodedIndex& index,
   return edits;
 }
 
-std::vector<std::string> write_absent_files(LocalRepository& repository,
-                                            const git::TreeEdits& versions) {
-  const Directory root = Directory::open_root(repository.get_directory().work_tree);
-  std::vector<std::string> absent_paths;
-  std::vector<std::string> occupied_paths;
+ExportedFiles::ExportedFiles(const LocalRepository& repository, const git::TreeEdits& versions)
+    : root_(repository.get_directory().git_dir / "weir-scratch-files") {
+  remove_tree(root_);
   for (const auto& [path, version] : versions) {
     if (version) {
-      (root.get_status_below(path) ? occupied_paths : absent_paths).push_back(path);
+      paths_.push_back(path);
     }
   }
-  if (absent_paths.empty()) {
-    return occupied_paths;
+  if (paths_.empty()) {
+    return;
   }
+  create_directory(root_);
   ScratchIndex(repository,
-               EncodedIndex::read(repository.get_index_path(), repository.get_algorithm()),
-               absent_paths)
-      .run_git_on_paths({"checkout-index"});
-  run_syncs(absent_paths.size(), [&](size_t index) {
-    const std::string& path = absent_paths[index];
-    if (const std::optional<Directory> directory = root.open_below(get_parent_prefix(path))) {
-      directory->sync_file(std::string(get_base_name(path)).c_str());
-      directory->sync();
-    }
-  });
-  return occupied_paths;
+               EncodedIndex::read(repository.get_index_path(), repository.get_algorithm()), paths_,
+               versions)
+      .run_git_on_paths({"checkout-index", fmt::format("--prefix={}/", root_.string())});
 }
 
 }  // namespace weir::client

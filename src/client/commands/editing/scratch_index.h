@@ -6,6 +6,7 @@
 
 #include "client/workspace/files/index_edits.h"
 #include "git/tree_edit.h"
+#include "platform/file_system.h"
 
 namespace weir::client {
 
@@ -14,9 +15,21 @@ namespace weir::client {
 IndexEdits store_files(LocalRepository& repository, const EncodedIndex& index,
                        const std::vector<std::string>& paths);
 
-// Writes the files that `versions` adds, which the index has already, durably. It replaces none,
-// and returns the paths at which an entry existed already.
-std::vector<std::string> write_absent_files(LocalRepository& repository,
-                                            const git::TreeEdits& versions);
+// Stored versions as a checkout would write them, in a directory of the Git directory. They are not
+// flushed. The destructor removes what is left, and the next object that of a killed process.
+class ExportedFiles {
+ public:
+  // Writes each file that `versions` adds. Its blob must be present.
+  ExportedFiles(const LocalRepository& repository, const git::TreeEdits& versions);
+  ExportedFiles(ExportedFiles&&) = delete;
+  ~ExportedFiles() { try_remove_tree(root_); }
+
+  const std::vector<std::string>& get_paths() const { return paths_; }
+  Path get_location(const std::string& path) const { return root_ / path; }
+
+ private:
+  const Path root_;
+  std::vector<std::string> paths_;
+};
 
 }  // namespace weir::client

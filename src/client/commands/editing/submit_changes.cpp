@@ -2,13 +2,13 @@
 
 #include "client/commands/editing/commit_creation.h"
 #include "client/commands/editing/path_selection.h"
-#include "client/commands/editing/revert.h"
+#include "client/commands/editing/pending_commits.h"
+#include "client/commands/editing/revert_marker.h"
 #include "client/commands/workspace_lock.h"
 #include "client/store/paths.h"
 #include "client/store/promisor_objects.h"
 #include "client/workspace/files/changed_paths.h"
 #include "client/workspace/history/unsubmitted_commits.h"
-#include "util/algorithm.h"
 #include "util/text.h"
 
 namespace weir::client {
@@ -36,26 +36,27 @@ void check_none_ignored(const GitDirectory& directory, const std::vector<std::st
   }
 }
 
-std::vector<std::string> select_changed_paths(LocalRepository& repository, ObjectFetcher& fetcher,
-                                              const std::vector<std::string>& patterns) {
+StatusPaths select_changed_paths(LocalRepository& repository, ObjectFetcher& fetcher,
+                                 const std::vector<std::string>& patterns) {
   const PathSelection selection(repository, fetcher,
                                 patterns.empty() ? std::vector<std::string>{""} : patterns);
-  auto [paths, untracked_paths] = list_changed_paths(repository, selection.list_roots());
-  std::ranges::move(untracked_paths, std::back_inserter(paths));
-  std::erase_if(paths, [&](const std::string& path) { return !selection.contains(path); });
-  sort_and_deduplicate(paths);
-  if (selection.list_unmatched_patterns(paths).empty()) {
-    return paths;
+  StatusPaths changes = list_changed_paths(repository, selection.list_roots());
+  std::vector<std::string> known_paths;
+  for (auto* paths : {&changes.tracked, &changes.staged, &changes.untracked}) {
+    std::erase_if(*paths, [&](const std::string& path) { return !selection.contains(path); });
+    std::ranges::copy(*paths, std::back_inserter(known_paths));
+  }
+  if (selection.list_unmatched_patterns(known_paths).empty()) {
+    return changes;
   }
   // The commit of a killed submit may have deleted a named file.
-  std::vector<std::string> known_paths = paths;
   for (const auto& [path, version] :
        list_base_versions(repository, fetcher, list_unsubmitted_commits(repository))) {
     known_paths.push_back(path);
   }
   selection.check_patterns_exist(known_paths, "nothing was submitted");
   check_none_ignored(repository.get_directory(), selection.list_unmatched_patterns(known_paths));
-  return paths;
+  return changes;
 }
 
 // With the paths named, the push need not look at the user's other locks. That is right only if
@@ -93,21 +94,29 @@ SubmittedChanges submit_changes(LocalRepository& repository, ObjectFetcher& fetc
   try {
     result.summary = land_commit(repository, fetcher, branch, *head.commit, options);
   } catch (const Error& error) {
-    if (head == old_head) {
-      throw;
-    }
     if (error.get_code() != ErrorCode::conflict) {
+      if (head == old_head) {
+        throw;
+      }
       throw Error(error.get_code(),
                   "{}\nYour changes are committed. To finish, run the same command again.",
                   error.what());
     }
     lock.emplace(repository, fetcher);
-    reset_head(repository, head, *old_head.commit, "weir submit: refused");
+    // The commit of an earlier attempt may be the cause, which no later edit could remove.
+    const git::ObjectId base =
+        skip_pending_commits(repository, *old_head.commit, fetcher.get_progress());
+    if (base == head.commit) {
+      throw;
+    }
+    reset_head(repository, head, base, "weir submit: refused");
+    forget_pending_commits(repository.get_directory());
     throw Error(ErrorCode::conflict,
                 "{}\nYour files are as you left them. 'weir revert PATH' gives up the edit of one, "
                 "and keeps a copy.",
                 error.what());
   }
+  forget_pending_commits(repository.get_directory());
   finish_submit(repository, fetcher, head, result.summary);
   return result;
 }

@@ -34,6 +34,9 @@ StatusPaths run_status(const LocalRepository& repository, const std::vector<std:
   StatusPaths paths;
   for (const absl::string_view line : absl::StrSplit(output, '\0', absl::SkipEmpty())) {
     (line.front() == '?' ? paths.untracked : paths.tracked).emplace_back(line.substr(kPathOffset));
+    if (line.front() != '?' && line.front() != ' ') {
+      paths.staged.push_back(paths.tracked.back());
+    }
   }
   return paths;
 }
@@ -61,6 +64,7 @@ StatusPaths list_changed_paths(const LocalRepository& repository,
   }
   std::erase_if(changes.untracked, is_directory_path);
   sort_and_deduplicate(changes.tracked);
+  sort_and_deduplicate(changes.staged);
   sort_and_deduplicate(changes.untracked);
   return changes;
 }

@@ -9,6 +9,7 @@ namespace weir::client {
 // Sorted paths. Submodules and nested repositories are left out.
 struct StatusPaths {
   std::vector<std::string> tracked;    // The staged or the working version differs from HEAD.
+  std::vector<std::string> staged;     // Those of `tracked` whose staged version does.
   std::vector<std::string> untracked;  // Those that are not ignored.
 };
 

@@ -23,13 +23,16 @@ UnsubmittedCommits list_unsubmitted_commits(LocalRepository& repository, const g
   if (tip == upstream || fetched_objects.contains(tip)) {
     return commits;
   }
-  const Divergence divergence = find_divergence(objects, {&tip, 1}, {&upstream, 1});
-  absl::flat_hash_set<git::ObjectId> local_ids(divergence.only_left.begin(),
-                                               divergence.only_left.end());
+  std::vector<git::ObjectId> remote_tips = {upstream};
   // A pushed commit is in no promisor pack until a fetch has brought a descendant.
   for (const LocalRef& ref : repository.get_refs().list("refs/remotes/")) {
-    local_ids.erase(ref.id);
+    if (!fetched_objects.contains(ref.id)) {
+      remote_tips.push_back(ref.id);
+    }
   }
+  const Divergence divergence = find_divergence(objects, {&tip, 1}, remote_tips);
+  const absl::flat_hash_set<git::ObjectId> local_ids(divergence.only_left.begin(),
+                                                     divergence.only_left.end());
   while (local_ids.contains(commits.base) && !fetched_objects.contains(commits.base)) {
     const Bytes content = objects.read(commits.base, git::ObjectType::commit);
     const git::Commit commit = git::parse_commit(objects.get_algorithm(), content);
