@@ -102,6 +102,7 @@ def test_verify_accepts_files_whose_conversion_is_irreversible(origin):
     files = {".gitattributes": "*.txt text eol=crlf\n*.c ident\n"}
     origin.commit(files | {"mixed.txt": "a\r\nb\n", "expanded.c": "$Id: other $\n$Id$\n"})
     agent = origin.clone("--agent")
+    (agent.path / "mixed.txt").touch()
     agent.run_weir("verify", "--clean")
 
 

@@ -173,14 +173,17 @@ class FileScanner {
   void compare_with_absent_blobs(ObjectFetcher& fetcher, const EncodedIndex& index) {
     std::vector<IndexRecord> records;
     std::vector<RequestedBlob> blobs;
-    for (const std::string& path : std::exchange(damaged_, {})) {
-      const IndexRecord* record = index.find(path);
-      if (record != nullptr && checkout_attributes_.get_conversion(path).may_change_blob() &&
-          !tree_.objects.contains(record->get_id())) {
-        records.push_back(*record);
-        blobs.push_back({record->get_id()});
-      } else {
-        damaged_.push_back(path);
+    for (PathList* paths : {&damaged_, &modified_}) {
+      for (const std::string& path : std::exchange(*paths, {})) {
+        const IndexRecord* record = index.find(path);
+        if (record != nullptr && record->is_regular_file() &&
+            checkout_attributes_.get_conversion(path).may_change_blob() &&
+            !tree_.objects.contains(record->get_id())) {
+          records.push_back(*record);
+          blobs.push_back({record->get_id()});
+        } else {
+          paths->push_back(path);
+        }
       }
     }
     if (!blobs.empty()) {
@@ -271,7 +274,9 @@ LocalChanges find_local_changes(LocalRepository& repository, ObjectFetcher& fetc
   } else {
     scanner.scan(objects, index.records);
   }
-  scanner.compare_with_absent_blobs(fetcher, index);
+  if (check == FileCheck::by_content) {
+    scanner.compare_with_absent_blobs(fetcher, index);
+  }
   LocalChanges changes = scanner.get_changes();
   changes.file_count = std::ranges::count_if(index.records, [](const IndexRecord& record) {
     return !record.skips_worktree() && !record.is_unmerged();
