@@ -283,8 +283,8 @@ def test_stock_git_recovers_from_a_revoked_token(machine):
 
 def test_mount_renews_its_token(machine, daemon):
     machine.log_in_and_clone("--virtual")
+    token = machine.get_token()  # The mount may renew it as soon as it is revoked.
     machine.revoke_token()
-    token = machine.get_token()
     assert (machine.workspace / "hero.psd").read_text() == "hero"
     assert machine.get_token() != token
 
