@@ -3,6 +3,7 @@
 #include "platform/threads.h"
 #include "support/error_matchers.h"
 #include "util/lru_cache.h"
+#include "util/pipeline.h"
 #include "util/single_flight.h"
 
 namespace weir {
@@ -48,6 +49,27 @@ TEST(ThreadsTest, RethrowsTaskFailure) {
     }
   };
   EXPECT_THAT([&] { run_on_threads(100, 4, fail_once); }, ThrowsError(ErrorCode::conflict, "5"));
+}
+
+TEST(PipelineTest, KeepsTheOrderAndFreesTheItemsAfterAFailure) {
+  using Item = std::pair<int, std::shared_ptr<int>>;
+  const auto shared_value = std::make_shared<int>();
+  int produced_count = 0;
+  int consumed_count = 0;
+  const auto run = [&] {
+    run_pipeline<Item>([&] { return std::optional(Item(produced_count++, shared_value)); },
+                       [](Item& item) { item.first *= 2; },
+                       [&](const Item& item) {
+                         EXPECT_EQ(item.first, 2 * consumed_count);
+                         if (++consumed_count == 1000) {
+                           // Later items are queued meanwhile, if there is another core.
+                           std::this_thread::sleep_for(Milliseconds(20));
+                           throw Error(ErrorCode::conflict, "expected by the test");
+                         }
+                       });
+  };
+  EXPECT_THAT(run, ThrowsError(ErrorCode::conflict, "expected"));
+  EXPECT_EQ(shared_value.use_count(), 1);
 }
 
 TEST(ThreadsTest, PeriodicTaskSurvivesFailureAndRunsWhenWoken) {
