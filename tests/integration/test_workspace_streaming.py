@@ -113,7 +113,7 @@ def test_workspaces_without_a_second_copy_share_one_download(origin, tmp_path):
 
     assert sync(workspaces[0]) > 13_000_000
     assert sync(workspaces[1]) < 1_000_000
-    for piece in (tmp_path / "cache").glob("**/sync-pieces/*"):
+    for piece in (tmp_path / "cache").glob("**/responses/*"):
         piece.write_bytes(piece.read_bytes()[:-100] + bytes(100))
     assert sync(workspaces[2]) > 12_000_000
 
@@ -145,7 +145,7 @@ def test_concurrent_syncs_download_once_and_leave_a_bounded_store(origin, cluste
     assert sum(result["transfer"]["received_bytes"] for result in results) < 1.1 * content_bytes
     for workspace in workspaces:
         assert read_working_tree(workspace.path) == origin.read_git_checkout("main")
-    piece_sizes = [piece.stat().st_size for piece in (tmp_path / "cache").glob("**/sync-pieces/*")]
+    piece_sizes = [piece.stat().st_size for piece in (tmp_path / "cache").glob("**/responses/*")]
     assert 16 << 20 < sum(piece_sizes) <= 32 << 20
 
 

@@ -61,12 +61,12 @@ uint64_t estimate_bytes(const wire::HistoryPlan& plan) {
 
 std::unique_ptr<Prefetch> prefetch_history_slices(
     const FetchContext& context, std::span<const wire::HistorySlice* const> slices) {
-  const HostStore* host_store = context.host_store.get();
+  HostStore* host_store = context.host_store.get();
   std::vector<RemoteRequest> requests;
   for (const wire::HistorySlice* slice : slices) {
     RemoteRequest request = make_slice_request(*slice, /*is_one_of_many=*/true);
     if (is_shared(*slice) &&
-        (host_store == nullptr || !host_store->has_response(request.endpoint))) {
+        (host_store == nullptr || !host_store->get_pieces().has_piece(request.endpoint))) {
       requests.push_back(std::move(request));
     }
   }
@@ -77,12 +77,16 @@ void download_history_slice(FetchContext& context, const wire::HistorySlice& sli
                             bool is_one_of_many, uint64_t history_bytes, Bytes& buffer,
                             absl::FunctionRef<void(ByteView)> accept) {
   const RemoteRequest request = make_slice_request(slice, is_one_of_many);
-  const auto download = [&] { context.download(request, is_shared(slice), buffer, accept); };
+  const auto download = [&](HostStore::ResponseAcceptor accept_response) {
+    context.download(request, is_shared(slice), buffer, accept_response);
+  };
   HostStore* host_store = context.host_store.get();
   if (host_store != nullptr && host_store->should_keep_history(history_bytes)) {
-    host_store->read_or_download(request.endpoint, buffer, accept, download);
+    host_store->read_or_download(
+        request.endpoint, /*stores_response=*/true,
+        [&](const PieceView& piece) { accept(piece.content); }, download);
   } else {
-    download();
+    download(accept);
   }
 }
 

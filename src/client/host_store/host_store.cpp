@@ -6,7 +6,6 @@
 #include "net/address.h"
 #include "platform/environment.h"
 #include "platform/permissions.h"
-#include "util/codec.h"
 #include "util/text.h"
 #include "wire/protocol.h"
 
@@ -20,14 +19,6 @@ constexpr uint64_t kMaxUncopiedHistoryBytes = 64 * kMebibyte;
 
 std::string hash_key(ByteView key) {
   return git::hash_bytes(git::HashAlgorithm::sha256, key).to_hex();
-}
-
-uint64_t compute_response_checksum(ByteView key, ByteView response) {
-  return compute_checksum(response, compute_checksum(key));
-}
-
-Path get_response_file_name(ByteView key) {
-  return "responses/" + hash_key(key);
 }
 
 PackList subtract_packs(PackList packs, const PackList& excluded) {
@@ -85,14 +76,23 @@ std::shared_ptr<HostStore> HostStore::open(const Config& config, std::string_vie
 HostStore::HostStore(StoreOptions options, std::string_view repository_key)
     : directory_(std::move(options), hash_key(repository_key)) {}
 
-void HostStore::read_or_download(ByteView key, Bytes& buffer,
-                                 absl::FunctionRef<void(ByteView)> accept,
-                                 absl::FunctionRef<void()> download) {
-  std::optional<File> lock = locks_.lock_key(key);
-  if (try_read_response(key, buffer)) {
+void HostStore::read_or_download(ByteView key, bool stores_response, PieceAcceptor accept,
+                                 absl::FunctionRef<void(ResponseAcceptor)> download) {
+  std::optional<File> lock = stores_response ? locks_.lock_key(key) : std::nullopt;
+  const auto accept_or_remove = [&](const PieceView& piece) {
     lock.reset();
     try {
-      accept(buffer);
+      accept(piece);
+    } catch (const Error& error) {
+      if (error.get_code() == ErrorCode::corruption) {
+        pieces_.remove_piece(key);
+      }
+      throw;
+    }
+  };
+  if (const std::optional<PieceView> piece = pieces_.open_piece(key)) {
+    try {
+      accept_or_remove(*piece);
       return;
     } catch (const Error& error) {
       if (error.get_code() != ErrorCode::corruption) {
@@ -100,32 +100,9 @@ void HostStore::read_or_download(ByteView key, Bytes& buffer,
       }
     }
   }
-  download();
-  add_response(key, buffer);
-}
-
-bool HostStore::try_read_response(ByteView key, Bytes& response) const {
-  response.clear();
-  if (!directory_.try_read_file(get_response_file_name(key), response) ||
-      response.size() < sizeof(uint64_t)) {
-    return false;
-  }
-  const size_t size = response.size() - sizeof(uint64_t);
-  const auto checksum = load_big_endian<uint64_t>(response.data() + size);
-  response.resize(size);
-  return checksum == compute_response_checksum(key, response);
-}
-
-bool HostStore::has_response(ByteView key) const {
-  return directory_.has_file(get_response_file_name(key));
-}
-
-void HostStore::add_response(ByteView key, ByteView response) {
-  Bytes checksum;
-  Encoder(checksum).write_fixed(compute_response_checksum(key, response));
-  directory_.add_file(get_response_file_name(key), [&](File& file) {
-    file.write(response);
-    file.write(checksum);
+  download([&](ByteView content) {
+    const auto stored = stores_response ? pieces_.add_piece(key, content) : std::nullopt;
+    accept_or_remove(stored.value_or(PieceView{content}));
   });
 }
 

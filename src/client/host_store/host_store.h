@@ -11,6 +11,7 @@
 #include "client/host_store/stored_blob_groups.h"
 #include "client/host_store/stored_chunks.h"
 #include "client/host_store/stored_packs.h"
+#include "client/host_store/stored_pieces.h"
 #include "client/store/config.h"
 
 namespace weir::client {
@@ -32,17 +33,18 @@ class HostStore {
   StoreDirectory& get_directory() { return directory_; }
   StoredPacks& get_packs() { return packs_; }
   StoredBlobGroups& get_blob_groups() { return groups_; }
+  StoredPieces& get_pieces() { return pieces_; }
   StoredChunks& get_chunks() { return chunks_; }
   DownloadLocks& get_locks() { return locks_; }
 
+  using PieceAcceptor = absl::FunctionRef<void(const PieceView&)>;
+  using ResponseAcceptor = absl::FunctionRef<void(ByteView)>;
+
   // Calls `accept` with the stored response to `key`. If there is none, or `accept` throws
-  // corruption, calls `download` instead, which leaves an accepted response in `buffer`.
-  void read_or_download(ByteView key, Bytes& buffer, absl::FunctionRef<void(ByteView)> accept,
-                        absl::FunctionRef<void()> download);
-  // Returns false if there is no intact response to `key`.
-  bool try_read_response(ByteView key, Bytes& response) const;
-  bool has_response(ByteView key) const;
-  void add_response(ByteView key, ByteView response);
+  // corruption, calls `download`, which passes each response to its argument. If `stores_response`,
+  // the workspaces that need it at once download it once.
+  void read_or_download(ByteView key, bool stores_response, PieceAcceptor accept,
+                        absl::FunctionRef<void(ResponseAcceptor)> download);
   // Whether the slices of a history of this size are worth a second copy.
   bool should_keep_history(uint64_t byte_count) const;
 
@@ -55,6 +57,7 @@ class HostStore {
   DownloadLocks locks_{directory_};
   StoredPacks packs_{directory_};
   StoredBlobGroups groups_{directory_};
+  StoredPieces pieces_{directory_};
   StoredChunks chunks_{directory_};
 };
 

@@ -12,7 +12,7 @@
 namespace weir::client {
 namespace {
 
-constexpr std::string_view kPieceDirectoryName = "sync-pieces";
+constexpr std::string_view kPieceDirectoryName = "responses";
 constexpr std::string_view kMarkerDirectoryName = "sync-workspaces";
 constexpr std::chrono::seconds kMarkerLifetime = std::chrono::days(7);
 
@@ -55,6 +55,10 @@ std::optional<PieceView> StoredPieces::open_piece(ByteView key) const {
     piece.reset();
   }
   return piece;
+}
+
+bool StoredPieces::has_piece(ByteView key) const {
+  return directory_.has_file(get_piece_name(key));
 }
 
 std::optional<PieceView> StoredPieces::add_piece(ByteView key, ByteView content) {

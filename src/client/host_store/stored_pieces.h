@@ -1,6 +1,5 @@
-// The pieces of bundles and the batches of chunks that a workspace without a second copy has
-// downloaded. Its pass reads them where they are, and so do the other workspaces that sync at about
-// the same time.
+// Immutable responses: pieces of bundles, history slices, batches of chunks and verified manifests.
+// A command reads them where they are, and so do the other workspaces that need them later.
 
 #pragma once
 
@@ -24,6 +23,7 @@ class StoredPieces {
 
   // Returns nullopt if there is no intact piece for `key`.
   std::optional<PieceView> open_piece(ByteView key) const;
+  bool has_piece(ByteView key) const;
   // Returns the stored copy, or nullopt if it cannot be written.
   std::optional<PieceView> add_piece(ByteView key, ByteView content);
   void remove_piece(ByteView key) const;

@@ -71,8 +71,9 @@ git::Manifest download_manifest(Remote& remote, const git::ObjectId& id) {
 git::Manifest download_verified_manifest(FetchContext& context, const git::ObjectId& id) {
   HostStore* host_store = context.host_store.get();
   const std::string key = fmt::format("verified manifest {}", id);
-  if (Bytes encoded; host_store != nullptr && host_store->try_read_response(key, encoded)) {
-    return git::Manifest::decode(id.get_algorithm(), encoded);
+  if (const auto stored =
+          host_store != nullptr ? host_store->get_pieces().open_piece(key) : std::nullopt) {
+    return git::Manifest::decode(id.get_algorithm(), stored->content);
   }
   const Clock::time_point start_time = Clock::now();
   std::optional<git::Manifest> manifest = try_download_from_voter(context.remote, id);
@@ -82,7 +83,7 @@ git::Manifest download_verified_manifest(FetchContext& context, const git::Objec
     verify_whole_blob(context, id, *manifest);
   }
   if (host_store != nullptr) {
-    host_store->add_response(key, manifest->encode());
+    host_store->get_pieces().add_piece(key, manifest->encode());
   }
   return std::move(*manifest);
 }

@@ -3,42 +3,6 @@
 #include "client/host_store/host_store.h"
 
 namespace weir::client {
-namespace {
-
-void download_through_host_store(Remote& remote, HostStore& host_store,
-                                 const RemoteRequest& request, bool stores_piece, Bytes& buffer,
-                                 absl::FunctionRef<void(const PieceView&)> accept) {
-  const Bytes key = fmt::format("{}\n{}", request.endpoint, request.body.value_or(""));
-  StoredPieces pieces(host_store.get_directory());
-  std::optional<File> lock = stores_piece ? host_store.get_locks().lock_key(key) : std::nullopt;
-  const auto accept_or_remove = [&](const PieceView& piece) {
-    lock.reset();
-    try {
-      accept(piece);
-    } catch (const Error& error) {
-      if (error.get_code() == ErrorCode::corruption) {
-        pieces.remove_piece(key);
-      }
-      throw;
-    }
-  };
-  if (const std::optional<PieceView> piece = pieces.open_piece(key)) {
-    try {
-      accept_or_remove(*piece);
-      return;
-    } catch (const Error& error) {
-      if (error.get_code() != ErrorCode::corruption) {
-        throw;
-      }
-    }
-  }
-  remote.download(request, buffer, [&](ByteView content) {
-    const auto stored = stores_piece ? pieces.add_piece(key, content) : std::nullopt;
-    accept_or_remove(stored.value_or(PieceView{content}));
-  });
-}
-
-}  // namespace
 
 FetchContext FetchContext::with_stop_token(std::stop_token stop_token) const {
   return {remote.with_stop_token(std::move(stop_token)), host_store, peers};
@@ -69,7 +33,9 @@ void FetchContext::download_piece(const RemoteRequest& request, bool stores_piec
     return;
   }
   if (host_store) {
-    download_through_host_store(remote, *host_store, request, stores_piece, buffer, accept);
+    host_store->read_or_download(
+        fmt::format("{}\n{}", request.endpoint, request.body.value_or("")), stores_piece, accept,
+        [&](HostStore::ResponseAcceptor store) { remote.download(request, buffer, store); });
   } else {
     remote.download(request, buffer, [&](ByteView content) { accept({content}); });
   }
