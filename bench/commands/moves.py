@@ -15,6 +15,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Iterator, NamedTuple, Optional
 
+from commands.fleet.direct_bytes import create_direct_pack
 from commands.fleet.traffic_history import JOB_WEIGHTS, Push, TrafficHistory, draw_kind
 from harness.context import Context, parse_count
 from harness.git_peer import GitPeer, prepare_repository
@@ -77,15 +78,6 @@ def check_working_tree(programs: Programs, workspace: Path, commit: str) -> None
     status = programs.run_git(workspace, "status", "--porcelain", GIT_INDEX_FILE=str(index))
     check_equal("status", status, b"")
     index.unlink()
-
-
-def count_direct_bytes(programs: Programs, source: Path, base: Optional[str], target: str) -> int:
-    """The size of Git's thin pack of `target` and of what its tree has and that of `base` lacks."""
-    trees = [f"{target}^{{tree}}", *([f"^{base}^{{tree}}"] if base else [])]
-    listing = (f"-{base}\n" if base else "").encode() + f"{target}\n".encode()
-    listing += programs.run_git(source, "rev-list", "--objects", *trees)
-    command = ["pack-objects", "--stdout", "--quiet", "--no-reuse-delta", "--delta-base-offset"]
-    return len(programs.run_git(source, *command, stdin=listing))
 
 
 def draw_jobs(generator: random.Random, pushes: list[Push], job_count: int) -> list[Move]:
@@ -163,7 +155,7 @@ def measure_agent(
         for case, target in moves:
             if target == base:
                 continue
-            direct_bytes = count_direct_bytes(context.programs, source, base, target)
+            direct_bytes = len(create_direct_pack(context.programs, source, base, target))
             for side, (directory, programs) in zip(sides, hosts):
                 sample = side.measure_move(programs, directory / "workspace", target)
                 ratio = sample["bytes"] / direct_bytes

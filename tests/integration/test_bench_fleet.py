@@ -113,9 +113,12 @@ def test_fleet_runs_jobs_at_different_commits_while_pushes_continue(tmp_path, pr
 
 def test_fleet_clones_each_agent_at_its_own_commit(tmp_path):
     options = ["--local-step=clone", "--at-bases", "--agent-machines=1", "--agents=3", "--depth=1"]
+    options += [f"--direct-source={tmp_path}/work/machine-0/source.git"]
     samples, log = run_fleet(tmp_path, *options)
 
     assert [(sample["agents"], sample["failures"]) for sample in samples] == [(3, 0)] * 2, log
+    # Without a site, each of the three gets a whole tree from the node.
+    assert 0.8 < samples[0]["over_direct_p50"] < 1.5 < samples[0]["nodes_over_distinct"] < 4.5
 
 
 def test_the_history_of_traffic_is_repeatable_and_has_every_kind_of_branch(git, tmp_path):

@@ -113,6 +113,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("step", choices=steps)
     parser.add_argument("--plan", type=Path, help="the directory that `plan` creates")
     parser.add_argument("--output", type=Path, default=Path("."), help="the machines' records")
+    parser.add_argument("--direct-source", type=Path, help="of `report`: has the jobs' commits")
     group = parser.add_argument_group("options of `plan`")
     group.add_argument("--servers", nargs="+", default=["127.0.0.1:7443"], help="4 ports each")
     group.add_argument("--edges", type=int, default=0, help="how many of the last are edges")
@@ -178,5 +179,5 @@ def run_benchmark(context: Context) -> None:
         run_step(context, options.step, options.machine, options.side, options.label)
     if options.step in ("report", "local"):
         runs = read_runs(options.output)
-        add_run_results(runs, context.results)
+        add_run_results(runs, context)
         print(format_time_tables(runs), file=sys.stderr)

@@ -82,13 +82,15 @@ class Agent:
             options += ["--agent"] if self.scenario.agent_workspaces else []
             options += ["--profile", self.profile] if self.profile else []
             options += ["--no-flush"] if self.scenario.no_flush else []
-            # A follower needs every tree, which `--agent` would omit.
-            object_filter = self.scenario.filter or ("blob:none" if self.scenario.follow else "")
+            # `--agent` would choose this if it knew of the follower.
+            follows_whole_tree = self.scenario.follow and not self.profile
+            object_filter = self.scenario.filter or ("blob:none" if follows_whole_tree else "")
             options += ["--filter", object_filter] if object_filter else []
             options += ["--virtual"] if self.is_virtual else []
             options += ["--read-list", str(self.read_list)] if self.read_list else []
             options += ["--revision", revision] if revision != BRANCH else []
-            self.programs.run_weir(self.home, "clone", self.url, self.workspace, *options)
+            command = ["--json", "clone", self.url, str(self.workspace), *options]
+            self.report = json.loads(self.programs.run_weir(self.home, *command))
             return
         # A clone that needs every blob is faster without a filter. A storm's clone is partial.
         is_filtered = self.profile or not (self.scenario.depth or revision == BRANCH)

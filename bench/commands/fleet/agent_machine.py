@@ -150,6 +150,8 @@ class AgentMachine(Machine):
             try:
                 update(agent)
                 record: Record = {"tree_seconds": time.time() - start_time, "report": agent.report}
+                base = agent.base if stage == "synced" else None
+                record["move"] = (base, agent.expected_commit or self.plan.target)
                 record["is_interrupted"] = agent.fault in SIGNALS
                 agent.run_job()
                 return record | {"job_seconds": time.time() - start_time}

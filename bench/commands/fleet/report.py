@@ -7,8 +7,10 @@ from collections import defaultdict
 from pathlib import Path
 from typing import Iterable
 
+from commands.fleet.direct_bytes import compare_with_direct_bytes
 from commands.fleet.machine import Record
-from harness.results import Results, compute_percentile
+from harness.context import Context
+from harness.results import compute_percentile
 
 # The records of all machines, by label, step and side.
 Runs = dict[tuple[str, str, str], list[Record]]
@@ -107,8 +109,11 @@ def read_runs(directory: Path) -> Runs:
     return {key: records + developer_records for key, records in sorted(runs.items())}
 
 
-def add_run_results(runs: Runs, results: Results) -> None:
+def add_run_results(runs: Runs, context: Context) -> None:
     for (label, step, side), records in runs.items():
         # Runs whose labels differ only in their last digits are of one case.
         case = f"{step} {label.rstrip('0123456789')}".rstrip(" -")
-        results.add_sample(case, side, summarize_run(records))
+        metrics = summarize_run(records)
+        if source := context.options.direct_source:
+            metrics |= compare_with_direct_bytes(context.programs, source, records)
+        context.results.add_sample(case, side, metrics)

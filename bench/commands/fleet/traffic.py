@@ -61,6 +61,7 @@ class TrafficAgentMachine(AgentMachine):
             return None
         commit = tips[int(len(tips) * agent.generator.random())]
         record: Record = {"kind": kind, "start": time.time()}
+        record["move"] = (agent.expected_commit, commit)
         try:
             agent.force_sync(commit)
             record |= {"tree_seconds": time.time() - record["start"], "report": agent.report}
