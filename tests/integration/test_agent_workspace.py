@@ -106,14 +106,12 @@ def test_verify_accepts_files_whose_conversion_is_irreversible(origin):
     agent.run_weir("verify", "--clean")
 
 
-@pytest.mark.parametrize(
-    "option,expected_filter", [("--virtual", "tree:0"), ("--follow=main", "blob:none")]
-)
-def test_agent_can_mount_or_follow(origin, commits, daemon, tmp_path, option, expected_filter):
+@pytest.mark.parametrize("option", ["--virtual", "--follow=main"])
+def test_agent_can_mount_or_follow(origin, commits, daemon, tmp_path, option):
     (tmp_path / "config").write_text(f"[weir]\ncacheDirectory = {tmp_path}/cache\ncacheSize = 1g\n")
     env = {"GIT_CONFIG_GLOBAL": str(tmp_path / "config")}
     agent = origin.clone("--agent", "--profile", "code", option, env=env)
-    assert read_settings(agent)[-1] == expected_filter
+    assert read_settings(agent)[-1] == "tree:0"
     commit = origin.commit({"src/file": "2"})
     agent.run_weir("sync", "--force", "--clean", commit, env=env)
     agent.commit_files({"src/version": "1.0"})

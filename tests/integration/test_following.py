@@ -121,7 +121,7 @@ def test_agent_takes_a_merge_from_followed_pieces(origin, host_store):
 
     origin.check_workspace(workspace, "main")
     wait_until_followed(workspace)
-    assert not list(host_store.glob("*/followed-1/*/pieces/*"))
+    assert not list(host_store.glob("*/followed-2/*/pieces/*"))
 
 
 def test_agent_does_not_follow_a_branch_again_as_its_merge(origin):
@@ -146,7 +146,7 @@ def test_agent_replaces_unusable_followed_pieces(origin, host_store, damage):
     push_topic(origin, make_agent_change(1))
     wait_until_followed(workspace)
     run_weir("daemon", "stop")
-    paths = [path for path in host_store.glob("*/followed-1/*/pieces/*") if not path.suffix]
+    paths = [path for path in host_store.glob("*/followed-2/*/pieces/*") if not path.suffix]
     assert paths
     for path in paths if damage != "edit" else [workspace.path / "src/0/0"]:
         data = bytearray(path.read_bytes())
@@ -172,6 +172,69 @@ def test_follower_holds_a_watch_and_needs_no_command_to_see_a_push(git, start_cl
         lambda: get_following(workspace, "--offline")["stored_bytes"] > 200 * FILE_BYTES,
         "the branch is followed",
     )
+
+
+def test_followers_of_one_host_store_share_a_watch(git, start_cluster, tmp_path):
+    cluster = start_cluster(voters=1)
+    origin = Origin(git, tmp_path, cluster.get_url(cluster.create_repository()))
+    first = clone_follower(origin)
+    node = cluster.nodes[0]
+    wait_until(lambda: node.get_metric("weir_http_suspended_requests") == 1, "the watch is open")
+    others = [origin.clone("--follow=topic/*", name=name, env=ENVIRONMENT) for name in "ab"]
+
+    def push_and_wait(workspaces, seed):
+        push_topic(origin, make_files("art", seed, 20), f"topic/{seed}")
+        for workspace in workspaces:
+            wait_until(
+                lambda path=workspace: get_following(path, "--offline")["stored_bytes"]
+                > seed * 20 * FILE_BYTES,
+                "the branch is followed",
+            )
+        wait_until(lambda: node.get_metric("weir_http_suspended_requests") == 1, "one watch")
+
+    push_and_wait([first, *others], 1)
+    first.run("config", "--unset", "weir.follow")
+    wait_until(lambda: len(list_followers(first)) == 2, "the follower with the watch ends")
+    push_and_wait(others, 2)
+
+
+@pytest.mark.parametrize("options", [("--agent",), ("--filter=tree:0",)])
+def test_workspace_without_all_trees_follows_its_profile(origin, options):
+    origin.commit({".weir/profiles/code": "src\n", **make_files("docs", 3, 20)})
+    workspace = clone_follower(origin, "--profile=code", *options)
+    assert workspace.get_output("config", "remote.origin.partialCloneFilter") == "tree:0"
+    push_topic(origin, {**make_files("src", 1), **make_files("art", 2)})
+    wait_until_followed(workspace)
+    origin.commit({".weir/profiles/code": "src\ndocs\n"}, "topic/a")
+    origin.commit({"art/file": "trunk"})
+    wait_until_followed(workspace)
+    assert get_following(workspace)["received_bytes"] > 220 * FILE_BYTES
+
+    # The trees of the profile come from the cluster, and no blob does.
+    assert sync(workspace, merge_topic(origin))["received_bytes"] < 10 * FILE_BYTES
+
+    origin.check_workspace(workspace, "main", ["src", "docs"])
+
+
+@pytest.mark.parametrize("is_repaired", [False, True])
+def test_history_below_a_followed_tip_is_evicted(origin, host_store, is_repaired):
+    workspace = clone_follower(origin)
+    push_topic(origin, make_files("src", 1))
+    wait_until_followed(workspace)
+    older_files = list(host_store.glob("*/followed-2/*/history/pack/*"))
+    origin.commit(make_files("art", 2, 20), "topic/a")
+    wait_until_followed(workspace)
+    run_weir("daemon", "stop")
+    for path in older_files:
+        path.unlink()
+    if is_repaired:
+        wait_until_followed(workspace)
+
+    transfer = sync(workspace, merge_topic(origin))
+
+    assert transfer["retries"] == 0
+    assert (transfer["received_bytes"] < MAX_MERGE_BYTES) == is_repaired
+    check_synced(origin, workspace)
 
 
 def test_shallow_workspace_does_not_follow_a_branch_that_is_merged(origin):
@@ -263,20 +326,20 @@ def test_many_rounds_leave_a_bounded_number_of_packs(origin, host_store):
     for seed in range(1, 41):
         origin.commit(make_files(f"art/{seed}", seed, 2))
         wait_until_followed(workspace)
-    assert len(list(host_store.glob("*/followed-1/*/history/*"))) <= 13
-    assert len(list(host_store.glob("*/followed-1/*/blobs/pack/*.pack"))) <= 10
+    assert len(list(host_store.glob("*/followed-2/*/history/pack/*.pack"))) <= 14
+    assert len(list(host_store.glob("*/followed-2/*/blobs/pack/*.pack"))) <= 10
     assert sync(workspace)["received_bytes"] < MAX_MERGE_BYTES
     check_synced(origin, workspace)
 
 
 @pytest.mark.parametrize("options", [(), ("--depth=1",)])
-def test_round_of_many_refs_has_a_bounded_number_of_increments(origin, host_store, options):
+def test_round_of_many_refs_has_a_bounded_number_of_packs(origin, host_store, options):
     workspace = clone_follower(origin, *options)
     run_weir("daemon", "stop")
     for seed in range(40):
         push_topic(origin, make_files(f"art/{seed}", seed, 2), f"topic/{seed}")
     wait_until_followed(workspace)
-    assert len(list(host_store.glob("*/followed-1/*/history/*"))) <= 24
+    assert len(list(host_store.glob("*/followed-2/*/history/pack/*.pack"))) <= 14
     assert sync(workspace, merge_topic(origin, "topic/20"))["received_bytes"] < MAX_MERGE_BYTES
     check_synced(origin, workspace)
 
@@ -294,14 +357,14 @@ def test_force_pushed_branch_is_followed_and_its_old_commits_stay_out(origin):
     check_synced(origin, workspace)
 
 
-@pytest.mark.parametrize("pattern", ["*.pack", "*.idx", "record", "state"])
+@pytest.mark.parametrize("pattern", ["*.pack", "*.idx", "tips", "state"])
 @pytest.mark.parametrize("damage", ["flip", "truncate", "remove"])
 def test_sync_replaces_damaged_followed_data(origin, host_store, pattern, damage):
     workspace = clone_follower(origin)
     push_topic(origin, make_files("src", 1))
     wait_until_followed(workspace)
     run_weir("daemon", "stop")
-    paths = list(host_store.glob(f"*/followed-1/**/{pattern}"))
+    paths = list(host_store.glob(f"*/followed-2/**/{pattern}"))
     assert paths
     for path in paths:
         data = bytearray(path.read_bytes())
@@ -380,7 +443,7 @@ def test_followed_data_is_evicted_first(origin, host_store):
     sync(workspace)
 
     assert older_file.exists()
-    assert not list(host_store.glob("*/followed-1/*/blobs/pack/*.pack"))
+    assert not list(host_store.glob("*/followed-2/*/blobs/pack/*.pack"))
 
 
 def test_another_push_to_a_branch_costs_only_its_own_files(origin):
@@ -439,7 +502,6 @@ def test_setting_starts_following_in_an_existing_workspace(origin):
     [
         (["--follow=a..b"], "cannot follow"),
         (["--follow=origin/main"], "local name for the remote's 'main'"),
-        (["--follow=a", "--filter=tree:0"], "every tree"),
     ],
 )
 def test_clone_refuses_what_cannot_be_followed(origin, options, message):

@@ -15,7 +15,7 @@ import pytest
 from support.programs import find_program, inject_faults, make_environment, run_command
 from support.workspaces import Workspace, read_working_tree
 
-# The next round merges the increments, since a follower keeps at most 12.
+# The next round merges the packs of history, since a follower keeps at most 12.
 EARLIER_ROUND_COUNT = 13
 MAX_MERGE_BYTES = 2000
 SYNC_TIMEOUT_SECONDS = 60
@@ -73,7 +73,7 @@ class Scenario:
         shutil.rmtree(host.directory, ignore_errors=True)
         run_command(["cp", "-a", self.template.directory, host.directory])
         status = (host.workspace.path / ".git").stat()
-        (followed,) = host.directory.glob("cache/weir/*/*/followed-1/*")
+        (followed,) = host.directory.glob("cache/weir/*/*/followed-2/*")
         followed.rename(followed.with_name(f"{status.st_dev:x}-{status.st_ino:x}"))
         return host
 
@@ -140,7 +140,7 @@ def test_followed_data_changes_at_each_call_of_a_sync(origin, action):
             sync.kill()
             sync.wait()
         if action != "round":
-            for path in host.directory.glob("cache/weir/*/*/followed-1/*/*/"):
+            for path in host.directory.glob("cache/weir/*/*/followed-2/*/*/"):
                 shutil.rmtree(path)
         # The follower may wait for a download of the paused sync, so it gets a limited time.
         follower = host.start_round()

@@ -33,7 +33,9 @@ void apply_agent_defaults(const AgentOverrides& overrides, const Config& user_co
       options.has_sparse_index.value_or(user_config.get_bool("index.sparse").value_or(true));
   const bool follows_refs =
       !options.follow_patterns.empty() || !user_config.get_all("weir.follow").empty();
-  const bool needs_all_trees = !has_sparse_index || follows_refs;
+  // A sync takes trees from its follower only if it needs all of them.
+  const bool is_whole_tree = options.selection.directories.is_full();
+  const bool needs_all_trees = !has_sparse_index || (follows_refs && is_whole_tree);
   options.filter = overrides.filter.value_or(needs_all_trees ? "blob:none" : "tree:0");
   options.depth = overrides.depth.value_or(1);
 }

@@ -70,7 +70,7 @@ CloneBuilder::CloneBuilder(const CloneOptions& options, const Config& user_confi
   }
   if (!options_.follow_patterns.empty()) {
     check_follow_settings(options_.follow_patterns, get_new_remote_name(user_config_),
-                          options_.filter, HostStore::open(user_config_, options_.url).get());
+                          HostStore::open(user_config_, options_.url).get());
   }
 }
 

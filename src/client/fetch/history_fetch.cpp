@@ -44,7 +44,8 @@ HistoryFetchResult download_reachable_objects(FetchContext& context, ObjectStore
   };
   context.remote.run_operation(transfer, [&](const Error& error) {
     const ErrorCode code = error.get_code();
-    if (has_plan && (code == ErrorCode::corruption || code == ErrorCode::invalid_input)) {
+    if (has_plan && !hooks.import_objects &&
+        (code == ErrorCode::corruption || code == ErrorCode::invalid_input)) {
       incoming.keep_only({});
       options.max_inlined_tree_bytes.reset();  // The fault may be a local base.
       return RetryAction::other_node;

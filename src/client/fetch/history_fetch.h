@@ -25,7 +25,8 @@ struct HistoryFetchHooks {
   // Reads a tree of a have that the store lacks, as the base of a delta. Many threads call it.
   std::function<std::optional<git::Object>(const git::ObjectId&)> read_tree;
   // For haves that the store lacks. It gets the wants and what the received objects refer to, and
-  // stores those that it has, each with all that it reaches.
+  // stores those that it has, each with all that it reaches. Incomplete history is then not
+  // requested again, since those haves are the likely cause.
   std::function<void(std::span<const git::ObjectId>)> import_objects;
 };
 

@@ -40,18 +40,21 @@ std::optional<HistoryFetchResult> try_download_beyond_followed_history(
   if (host_store == nullptr) {
     return std::nullopt;
   }
-  const FollowedHistory followed(get_followed_directory(*host_store, repository), repository,
-                                 request.haves);
-  if (followed.get_increments().empty()) {
-    return std::nullopt;
-  }
-  hooks.read_tree = std::bind_front(&FollowedHistory::try_read_object, &followed);
-  hooks.import_objects = std::bind_front(&FollowedHistory::import_objects, &followed);
   try {
+    FollowedHistory followed(get_followed_directory(*host_store, repository), repository);
+    if (followed.get_tips().tips().empty()) {
+      return std::nullopt;
+    }
+    hooks.read_tree = std::bind_front(&ObjectStore::try_read, &followed.get_objects());
+    hooks.import_objects = [&](std::span<const git::ObjectId> ids) {
+      followed.import_objects(ids, request.haves);
+    };
     return download_reachable_objects(context, repository.get_objects(),
                                       followed.extend_request(request), progress, hooks);
   } catch (const Error& error) {
-    if (error.get_code() != ErrorCode::io_failure && error.get_code() != ErrorCode::corruption) {
+    constexpr std::array kLocalFailures = {ErrorCode::io_failure, ErrorCode::corruption,
+                                           ErrorCode::invalid_input};
+    if (std::ranges::count(kLocalFailures, error.get_code()) == 0) {
       throw;
     }
     return std::nullopt;

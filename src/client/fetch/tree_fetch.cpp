@@ -141,19 +141,34 @@ bool try_download(absl::FunctionRef<void()> download) {
   }
 }
 
+bool has_cone_trees(const ObjectStore& store, const git::ObjectId& root_tree,
+                    const git::SparseProfile& cone) {
+  // A cone of no directory still has the root tree and those beside it.
+  return cone.is_full()
+             ? has_all_subtrees(store, root_tree)
+             : list_absent_directories(store, root_tree, cone.get_directories()).empty() &&
+                   SubtreeFinder(store).has_directory(root_tree, "");
+}
+
 }  // namespace
 
-void fetch_cone_trees(LocalRepository& repository, ObjectFetcher& fetcher, const CommitTree& target,
+void fetch_cone_trees(ObjectFetcher& fetcher, const CommitTree& target,
                       const git::SparseProfile& cone, const std::optional<CommitTree>& base) {
-  ObjectStore& store = repository.get_objects();
+  ObjectStore& store = fetcher.get_repository().get_objects();
+  if (!has_cone_trees(store, target.tree, cone)) {
+    fetch_cone_trees(fetcher.get_context(), store, fetcher.get_progress(), target, cone, base);
+  }
+}
+
+void fetch_cone_trees(FetchContext& context, ObjectStore& store, TransferProgress& progress,
+                      const CommitTree& target, const git::SparseProfile& cone,
+                      const std::optional<CommitTree>& base) {
+  if (has_cone_trees(store, target.tree, cone)) {
+    return;
+  }
   const std::vector<std::string> absent =
       cone.is_full() ? cone.get_directories()
                      : list_absent_directories(store, target.tree, cone.get_directories());
-  // A cone of no directory still has the root tree and those beside it.
-  if (cone.is_full() ? has_all_subtrees(store, target.tree)
-                     : absent.empty() && SubtreeFinder(store).has_directory(target.tree, "")) {
-    return;
-  }
   wire::CheckoutRequest query{.target_tree = target.tree};
   if (!cone.is_full()) {
     query.cone_directories = absent;
@@ -172,12 +187,10 @@ void fetch_cone_trees(LocalRepository& repository, ObjectFetcher& fetcher, const
       request.base_commit = base->commit;
     }
   }
-  FetchContext& context = fetcher.get_context();
   context.remote.discover_nodes();
   // The base may be a local commit's tree, or lack some of its subtrees.
-  if (!try_download(
-          [&] { download_bundled_trees(context, store, request, fetcher.get_progress()); })) {
-    try_download([&] { download_whole_trees(context, store, query, fetcher.get_progress()); });
+  if (!try_download([&] { download_bundled_trees(context, store, request, progress); })) {
+    try_download([&] { download_whole_trees(context, store, query, progress); });
   }
 }
 

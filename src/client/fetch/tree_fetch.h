@@ -17,7 +17,11 @@ struct CommitTree {
 //
 // It is only an optimisation: it does nothing if the cluster lacks the root tree, so a reader of
 // trees must still fetch what it misses.
-void fetch_cone_trees(LocalRepository& repository, ObjectFetcher& fetcher, const CommitTree& target,
+void fetch_cone_trees(FetchContext& context, ObjectStore& store, TransferProgress& progress,
+                      const CommitTree& target, const git::SparseProfile& cone,
+                      const std::optional<CommitTree>& base);
+// The same into the repository of `fetcher`. It needs a remote only if a tree is absent.
+void fetch_cone_trees(ObjectFetcher& fetcher, const CommitTree& target,
                       const git::SparseProfile& cone, const std::optional<CommitTree>& base);
 
 }  // namespace weir::client

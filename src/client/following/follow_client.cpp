@@ -39,8 +39,7 @@ std::optional<FollowStatus> get_follow_status(LocalRepository& repository, Objec
   try {
     FetchContext& context = fetcher.get_context();
     read_follow_rate(repository.get_config());
-    check_follow_settings(status.patterns, repository.get_remote_name(), repository.get_filter(),
-                          context.host_store.get());
+    check_follow_settings(status.patterns, repository.get_remote_name(), context.host_store.get());
     const Path directory = get_followed_directory(*context.host_store, repository);
     const proto::FollowState state = read_follow_state(directory);
     const uint64_t basis = compute_follow_basis(directory, compute_workspace_checksum(repository));

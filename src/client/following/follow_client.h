@@ -15,10 +15,10 @@ void request_following(const LocalRepository& repository, Progress& progress,
 
 class HostStore;
 
-// Throws invalid_input, naming the cause, unless a workspace with `filter` and `host_store`, which
-// may be null, can follow `patterns` on the remote `remote_name`.
+// Throws invalid_input, naming the cause, unless a workspace with `host_store`, which may be null,
+// can follow `patterns` on the remote `remote_name`.
 void check_follow_settings(std::span<const std::string> patterns, std::string_view remote_name,
-                           const std::string& filter, const HostStore* host_store);
+                           const HostStore* host_store);
 
 struct FollowStatus {
   std::vector<std::string> patterns;

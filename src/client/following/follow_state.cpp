@@ -25,7 +25,7 @@ void write_follow_state(const Path& followed_directory, const proto::FollowState
 
 FollowedFiles survey_followed_files(const Path& followed_directory) {
   FollowedFiles files;
-  for (const char* name : {"history", "blobs/pack", "pieces"}) {
+  for (const char* name : {"history/pack", "blobs/pack", "pieces"}) {
     std::error_code error;
     for (std::filesystem::recursive_directory_iterator entry(followed_directory / name, error);
          entry != end(entry); entry.increment(error)) {

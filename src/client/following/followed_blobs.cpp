@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "client/following/history_cache.h"
 #include "client/store/pack_merge.h"
 #include "client/store/pack_writer.h"
 #include "client/workspace/sparse/profiles.h"
@@ -39,8 +38,7 @@ FollowedBlobs::FollowedBlobs(const Path& followed_directory, LocalRepository& re
 
 ObjectStore FollowedBlobs::open_objects() const {
   // The workspace supplies the bases of deltas.
-  write_alternates(directory_, {&repository_.get_objects().get_directory(), 1});
-  return {directory_, repository_.get_algorithm()};
+  return {directory_, repository_.get_algorithm(), repository_.get_objects().get_directory()};
 }
 
 std::optional<git::Object> FollowedBlobs::try_read(const git::ObjectId& id) const {
@@ -63,7 +61,6 @@ void FollowedBlobs::fetch_blobs(FetchContext& context, BlobRequest request, Blob
 
 void FollowedBlobs::compact_packs(const absl::flat_hash_set<git::ObjectId>& needed_ids,
                                   int64_t min_unix_time) {
-  std::filesystem::remove_all(directory_ / "info");
   const ObjectStore objects(directory_, repository_.get_algorithm());
   remove_stale_pack_files(objects);
   const PackList old_packs = objects.get_packs();
@@ -83,18 +80,20 @@ void FollowedBlobs::compact_packs(const absl::flat_hash_set<git::ObjectId>& need
   host_store_.update_packs({}, objects);  // The store may have dropped its links to some.
 }
 
+git::SparseProfile add_profile_directory(const git::SparseProfile& cone) {
+  std::vector<std::string> directories = cone.get_directories();
+  directories.emplace_back(kProfileDirectory);
+  return cone.is_full() ? cone : git::SparseProfile::from_directories(std::move(directories));
+}
+
 BlobRequest plan_followed_blobs(const git::ObjectSource& trees, const git::SparseProfile& base_cone,
                                 const git::ObjectId& base_tree, const git::SparseProfile& cone,
                                 const git::ObjectId& target_tree) {
   BlobRequest request{.checkout = wire::CheckoutRequest{.target_tree = target_tree},
                       .thread_count = kThreadCount};
-  git::SparseProfile scope = cone;
+  const git::SparseProfile scope = add_profile_directory(cone);  // A sync reads the profiles again.
   if (!cone.is_full()) {
     request.checkout->cone_directories = cone.get_directories();
-    // A sync reads the profiles again.
-    std::vector<std::string> directories = cone.get_directories();
-    directories.emplace_back(kProfileDirectory);
-    scope = git::SparseProfile::from_directories(std::move(directories));
   }
   if (!base_tree.is_zero()) {
     request.checkout->base_tree = base_tree;

@@ -35,6 +35,8 @@ class FollowedBlobs {
   HostStore& host_store_;
 };
 
+git::SparseProfile add_profile_directory(const git::SparseProfile& cone);
+
 // The blobs that a sync from `base_cone` of `base_tree` to `cone` of `target_tree` needs. A zero
 // `base_tree` is empty.
 BlobRequest plan_followed_blobs(const git::ObjectSource& trees, const git::SparseProfile& base_cone,

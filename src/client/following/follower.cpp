@@ -1,11 +1,9 @@
 #include "client/following/follower.h"
 
-#include <sys/file.h>
-
 #include <algorithm>
 
 #include "client/fetch/object_fetcher.h"
-#include "client/fetch/reference_check.h"
+#include "client/fetch/tree_fetch.h"
 #include "client/following/follow_client.h"
 #include "client/following/follow_state.h"
 #include "client/following/follow_throttle.h"
@@ -43,7 +41,7 @@ FetchContext create_background_context(LocalRepository& repository, Progress& pr
   FetchContext context =
       create_fetch_context(repository, std::move(options), progress, StoreUse::following);
   check_follow_settings(read_follow_patterns(repository.get_config()), repository.get_remote_name(),
-                        repository.get_filter(), context.host_store.get());
+                        context.host_store.get());
   return context;
 }
 
@@ -63,23 +61,31 @@ class FollowRound final : private git::ObjectSource {
         blobs_(directory, repository, host_store_),
         pieces_(directory) {}
 
-  void fetch_refs(std::vector<wire::Ref> refs) {
+  // `collects_garbage` must be set if the followed files or HEAD have changed since the last round.
+  void fetch_refs(std::vector<wire::Ref> refs, bool collects_garbage) {
     state_.clear_complete_tips();
     select_active_refs(refs);
-    std::ranges::transform(refs, std::back_inserter(tips_), &wire::Ref::id);
     // Under pressure, the data of refs that were deleted or rewritten goes at once.
     const bool is_half_full = 2 * survey_followed_files(directory_).byte_count > max_bytes_;
     const int64_t min_unix_time =
         is_half_full ? INT64_MAX : get_unix_time() - kUnusedDataLifetime.count();
-    history_.compact_increments(tips_, min_unix_time);
+    const bool has_removed_tip = history_.remove_unlisted_tips(refs, min_unix_time);
+    if (collects_garbage || (is_half_full && has_removed_tip)) {
+      history_.collect_garbage();
+    }
+    const std::map<std::string, git::ObjectId> old_tips =
+        std::exchange(follower_.complete_tips_, {});
+    const auto find_old_tip = [&](const wire::Ref& ref) -> std::optional<git::ObjectId> {
+      const auto old = old_tips.find(ref.name);
+      return old != old_tips.end() && history_.get_objects().contains(find_commit_tree(old->second))
+                 ? std::optional(old->second)
+                 : std::nullopt;
+    };
     std::erase_if(refs, [&](const wire::Ref& ref) {
       return !try_step(ref, [&] {
-        // Each fetch opens every increment, and the first round may add one for each of many refs.
-        if (history_.get_increment_count() >= 2 * HistoryCache::kMaxIncrementCount) {
-          history_.compact_increments(tips_, min_unix_time);
-        }
-        fetch_history(ref.id);
-        resolve_cone(ref.id);
+        history_.fetch_history(follower_.context_, ref, throttle_,
+                               std::bind_front(&FollowRound::run_transfer, this));
+        resolve_cone(ref.id, find_old_tip(ref));
       });
     });
     // Newest first, so that the size limit leaves only the oldest refs incomplete.
@@ -95,8 +101,6 @@ class FollowRound final : private git::ObjectSource {
     }
     blobs_.compact_packs(needed_ids, min_unix_time);
     pieces_.remove_unused_pieces(refs, find_commit_tree(head_), min_unix_time);
-    const std::map<std::string, git::ObjectId> old_tips =
-        std::exchange(follower_.complete_tips_, {});
     for (size_t index = 0; index < refs.size(); ++index) {
       const wire::Ref& ref = refs[index];
       const auto fetch_content = [&] {
@@ -105,9 +109,8 @@ class FollowRound final : private git::ObjectSource {
           return;
         }
         // Other followers request the same step, and its deltas are smaller than those from HEAD.
-        if (const auto old = old_tips.find(ref.name);
-            old != old_tips.end() && history_.has_history(old->second)) {
-          fetch_blobs(plan_blobs(old->second, resolve_cone(old->second), ref.id));
+        if (const std::optional<git::ObjectId> old_tip = find_old_tip(ref)) {
+          fetch_blobs(plan_blobs(old_tip, resolve_cone(*old_tip), ref.id));
         }
         fetch_blobs(std::move(requests[index]));
       };
@@ -121,7 +124,7 @@ class FollowRound final : private git::ObjectSource {
  private:
   git::HashAlgorithm get_algorithm() const override { return repository_.get_algorithm(); }
 
-  // Reads a profile or its trees, and fetches the former if it is absent.
+  // Reads a profile or a tree, and fetches it if it is absent.
   std::optional<git::Object> try_read(const git::ObjectId& id) const override {
     if (std::optional<git::Object> object = history_.get_objects().try_read(id)) {
       return object;
@@ -130,18 +133,36 @@ class FollowRound final : private git::ObjectSource {
     return blobs_.try_read(id);
   }
 
-  // The cone of a sync to `tip`, whose profiles may differ from those of HEAD.
-  const git::SparseProfile& resolve_cone(const git::ObjectId& tip) {
-    const ObjectStore& objects = history_.get_objects();
-    if (sparse_.selection.profile_names.empty() ||
-        objects.find_type(tip) != git::ObjectType::commit) {
-      return sparse_.cone;
+  // The cone of a sync to `tip`, whose profiles may differ from those of HEAD. The trees of that
+  // cone are present afterwards.
+  const git::SparseProfile& resolve_cone(const git::ObjectId& tip,
+                                         const std::optional<git::ObjectId>& old_tip = {}) {
+    const git::ObjectId tree = find_commit_tree(tip);
+    if (!tree.is_zero() && !cones_.contains(tip)) {
+      const bool has_profiles = !sparse_.selection.profile_names.empty();
+      fetch_trees(tip, has_profiles ? add_profile_directory(sparse_.cone) : sparse_.cone, old_tip);
+      git::SparseProfile cone =
+          has_profiles ? ProfileCatalog(*this, tree).resolve_or_keep(sparse_) : sparse_.cone;
+      if (cone != sparse_.cone) {
+        fetch_trees(tip, cone, old_tip);
+      }
+      cones_.emplace(tip, std::move(cone));
     }
-    if (!cones_.contains(tip)) {
-      cones_.emplace(
-          tip, ProfileCatalog(*this, git::peel_to_tree(objects, tip)).resolve_or_keep(sparse_));
+    return tree.is_zero() ? sparse_.cone : cones_.at(tip);
+  }
+
+  // Under a filter such as tree:0, only the follower reads these. A sync gets its own bundles.
+  void fetch_trees(const git::ObjectId& tip, const git::SparseProfile& cone,
+                   const std::optional<git::ObjectId>& old_tip) {
+    if (repository_.has_all_trees()) {
+      return;
     }
-    return cones_.at(tip);
+    const std::optional<git::ObjectId> base = old_tip ? old_tip : head_;
+    run_transfer([&] {
+      fetch_cone_trees(
+          follower_.context_, history_.get_objects(), throttle_, {tip, find_commit_tree(tip)}, cone,
+          base ? std::optional(CommitTree{*base, find_commit_tree(base)}) : std::nullopt);
+    });
   }
 
   // Leaves the refs that HEAD does not reach, those that the workspace lacks first.
@@ -212,12 +233,6 @@ class FollowRound final : private git::ObjectSource {
     }
   }
 
-  void fetch_history(const git::ObjectId& tip) {
-    if (!history_.has_history(tip)) {
-      run_transfer([&] { history_.fetch_history(follower_.context_, tip, throttle_); });
-    }
-  }
-
   void fetch_blobs(BlobRequest request) const {
     if (!request.blobs.empty()) {
       run_transfer([&] {
@@ -231,9 +246,14 @@ class FollowRound final : private git::ObjectSource {
     if (request.blobs.empty()) {
       return;
     }
+    std::vector<std::string> added_directories = resolve_cone(ref.id).get_directories();
+    std::erase_if(added_directories, [&](const std::string& directory) {
+      return sparse_.cone.get_coverage(directory) == git::Coverage::full;
+    });
     std::vector<RequestedBlob> large_blobs;
     run_transfer([&] {
-      large_blobs = pieces_.fetch_pieces(follower_.context_, ref.name, request, throttle_);
+      large_blobs =
+          pieces_.fetch_pieces(follower_.context_, ref.name, request, added_directories, throttle_);
     });
     fetch_blobs({.blobs = std::move(large_blobs), .thread_count = request.thread_count});
   }
@@ -260,7 +280,7 @@ class FollowRound final : private git::ObjectSource {
     if (objects.find_type(tip) != git::ObjectType::commit) {
       return {};
     }
-    BlobRequest request = plan_followed_blobs(objects, base_cone, find_commit_tree(base),
+    BlobRequest request = plan_followed_blobs(*this, base_cone, find_commit_tree(base),
                                               resolve_cone(tip), git::peel_to_tree(objects, tip));
     // With the commits, followers at different bases get the same bundles.
     request.base_commit = request.checkout->base_tree ? base : std::nullopt;
@@ -286,7 +306,6 @@ class FollowRound final : private git::ObjectSource {
   HistoryCache history_;
   mutable FollowedBlobs blobs_;
   PieceCache pieces_;
-  std::vector<git::ObjectId> tips_;
 };
 
 Follower::Follower(LocalRepository& repository)
@@ -300,7 +319,7 @@ void Follower::watch_refs(std::function<void()> request_round) {
   if (monitor_) {
     return;
   }
-  monitor_.emplace(context_.remote, patterns_,
+  monitor_.emplace(context_, patterns_,
                    [this, request_round = std::move(request_round)](const std::string& ref_name) {
                      if (const std::scoped_lock lock(schedule_mutex_);
                          schedule_.is_due(ref_name, Clock::now())) {
@@ -333,9 +352,8 @@ void Follower::run_round(LocalRepository& repository, bool is_urgent) {
       get_followed_directory(host_store, repository).lexically_relative(store_path);
   // Daemons in several mount namespaces may follow for one workspace. A StagedFile locks its own
   // directory, and this one never has any.
-  const Path scratch_directory = directory / HistoryCache::kScratchDirectoryName;
-  create_directories(scratch_directory);
-  const File lock = lock_directory(scratch_directory, LockMode::exclusive);
+  create_directories(directory / "lock");
+  const File lock = lock_directory(directory / "lock", LockMode::exclusive);
   proto::FollowState state = read_follow_state(directory);
   const RemoteStatistics old_statistics = context_.get_statistics();
   const auto save_state = [&] {
@@ -348,8 +366,7 @@ void Follower::run_round(LocalRepository& repository, bool is_urgent) {
     write_follow_state(directory, saved);
   };
   try {
-    if (!monitor_ || monitor_->take_change(Clock::now()) || is_urgent ||
-        Clock::now() >= next_listing_time_) {
+    if (!monitor_ || monitor_->take_change() || is_urgent || Clock::now() >= next_listing_time_) {
       context_.remote.discover_nodes();
       listed_refs_ = lister_.list_refs(context_.remote);
       next_listing_time_ = get_deadline_after(kMaxListingAge);
@@ -359,11 +376,15 @@ void Follower::run_round(LocalRepository& repository, bool is_urgent) {
     const uint64_t workspace_checksum = compute_workspace_checksum(repository);
     const uint64_t old_basis = compute_follow_basis(directory, workspace_checksum);
     state.set_pending_count(count_pending_refs(state, old_basis, refs));
-    if (count_pending_refs(state, old_basis, due_refs) > 0 || Clock::now() >= next_cleanup_time_) {
+    const bool is_cleanup_due = Clock::now() >= next_cleanup_time_;
+    if (count_pending_refs(state, old_basis, due_refs) > 0 || is_cleanup_due) {
       save_state();
       state.clear_last_error();
-      FollowRound(*this, repository, directory, state).fetch_refs(due_refs);
-      next_cleanup_time_ = get_deadline_after(kUnusedDataLifetime);
+      FollowRound(*this, repository, directory, state)
+          .fetch_refs(due_refs, is_cleanup_due || state.basis() != old_basis);
+      if (is_cleanup_due) {
+        next_cleanup_time_ = get_deadline_after(kUnusedDataLifetime);
+      }
       state.set_basis(compute_follow_basis(directory, workspace_checksum));
       state.set_pending_count(count_pending_refs(state, state.basis(), refs));
     } else {
@@ -395,7 +416,7 @@ uint64_t read_follow_rate(const Config& config) {
 }
 
 void check_follow_settings(std::span<const std::string> patterns, std::string_view remote_name,
-                           const std::string& filter, const HostStore* host_store) {
+                           const HostStore* host_store) {
   for (const std::string& pattern : patterns) {
     check_follow_pattern(pattern);
     check_not_tracking_name(pattern, remote_name);
@@ -403,10 +424,6 @@ void check_follow_settings(std::span<const std::string> patterns, std::string_vi
   if (host_store == nullptr) {
     throw Error(ErrorCode::invalid_input,
                 "following needs the host store, which is off; see weir.cacheSize");
-  }
-  if (!RequiredTypes::for_request({.filter = filter}).trees) {
-    throw Error(ErrorCode::invalid_input, "following needs every tree, which the filter {} omits",
-                quote_text(filter));
   }
 }
 

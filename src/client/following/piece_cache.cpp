@@ -47,16 +47,26 @@ std::string get_piece_name(const RemoteRequest& request) {
 PieceCache::PieceCache(const Path& followed_directory)
     : directory_(followed_directory / kFollowedPieceDirectoryName) {}
 
-std::vector<RequestedBlob> PieceCache::fetch_pieces(FetchContext& context,
-                                                    std::string_view ref_name,
-                                                    const BlobRequest& request,
-                                                    FollowThrottle& throttle) {
+std::vector<RequestedBlob> PieceCache::fetch_pieces(
+    FetchContext& context, std::string_view ref_name, const BlobRequest& request,
+    const std::vector<std::string>& added_directories, FollowThrottle& throttle) {
   if (is_mostly_followed(ref_name, request)) {
     return {};
   }
   std::optional<wire::BundlePlan> plan = request_plan(context.remote, request);
   if (!plan) {
     throw Error(ErrorCode::not_found, "the cluster has no bundles from HEAD to this ref");
+  }
+  if (!added_directories.empty()) {
+    BlobRequest snapshot = request;
+    snapshot.checkout = {.target_tree = request.checkout->target_tree};
+    if (!added_directories.front().empty()) {  // The empty path is the whole tree.
+      snapshot.checkout->cone_directories = added_directories;
+    }
+    snapshot.base_commit.reset();
+    const auto added = request_plan(context.remote, snapshot).value_or(wire::BundlePlan());
+    std::ranges::copy(added.pieces, std::back_inserter(plan->pieces));
+    std::ranges::copy(added.excluded_blobs, std::back_inserter(plan->excluded_blobs));
   }
   absl::flat_hash_map<git::ObjectId, uint64_t> excluded_sizes;
   for (const wire::LargeBlob& blob : plan->excluded_blobs) {

@@ -11,9 +11,12 @@ class PieceCache {
   explicit PieceCache(const Path& followed_directory);
 
   // Replaces the list for `ref_name` with the pieces for `request`, which has a checkout, and
-  // downloads those that are absent. Returns the blobs that no piece holds.
+  // downloads those that are absent. `added_directories` enter the cone with that checkout.
+  // Returns the blobs that no piece holds.
   std::vector<RequestedBlob> fetch_pieces(FetchContext& context, std::string_view ref_name,
-                                          const BlobRequest& request, FollowThrottle& throttle);
+                                          const BlobRequest& request,
+                                          const std::vector<std::string>& added_directories,
+                                          FollowThrottle& throttle);
 
   // Removes the lists of refs other than `refs` that are from before `min_unix_time` or not for
   // `base_tree`, and then the pieces that no list names.

@@ -155,7 +155,7 @@ void fetch_missed_trees(LocalRepository& repository, ObjectFetcher& fetcher,
   if (++run.tree_fetch_count == kMaxSingleTreeFetchCount && head) {
     fetcher.get_progress().warn(
         "Git reads trees that the workspace's filter leaves out; fetching all trees of HEAD");
-    fetch_cone_trees(repository, fetcher, {*head, read_commit_tree(repository, fetcher, *head)}, {},
+    fetch_cone_trees(fetcher, {*head, read_commit_tree(repository, fetcher, *head)}, {},
                      std::nullopt);
   }
   write_miss_run(repository.get_directory(), run);

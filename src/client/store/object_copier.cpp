@@ -123,7 +123,7 @@ git::ObjectHeader ObjectCopier::read_header(const git::ObjectId& id) const {
 PackWriter& ObjectCopier::get_writer(git::ObjectType type) {
   std::optional<PackWriter>& writer =
       type == git::ObjectType::blob ? blob_writer_ : history_writer_;
-  return writer ? *writer : writer.emplace(store_);
+  return writer ? *writer : writer.emplace(destination_);
 }
 
 }  // namespace weir::client

@@ -10,8 +10,10 @@ namespace weir::client {
 // The caller copies no object twice. Not thread-safe.
 class ObjectCopier {
  public:
-  // `store` must outlive the copier.
-  explicit ObjectCopier(const ObjectStore& store) : store_(store) {}
+  // The stores must outlive the copier.
+  ObjectCopier(const ObjectStore& source, const ObjectStore& destination)
+      : store_(source), destination_(destination) {}
+  explicit ObjectCopier(const ObjectStore& store) : ObjectCopier(store, store) {}
 
   // Compresses the object again, in constant memory. Returns its type.
   git::ObjectType copy_object(const git::ObjectId& id);
@@ -29,6 +31,7 @@ class ObjectCopier {
   PackWriter& get_writer(git::ObjectType type);
 
   const ObjectStore& store_;
+  const ObjectStore& destination_;
   std::optional<PackWriter> blob_writer_;
   std::optional<PackWriter> history_writer_;
 };

@@ -119,8 +119,9 @@ struct ObjectStore::Snapshot {
   std::vector<std::shared_ptr<const LooseObjects>> loose_objects;  // One for each directory.
 };
 
-ObjectStore::ObjectStore(Path directory, git::HashAlgorithm algorithm)
+ObjectStore::ObjectStore(Path directory, git::HashAlgorithm algorithm, Path alternate)
     : directory_(std::move(directory)),
+      alternate_(std::move(alternate)),
       algorithm_(algorithm),
       pack_reader_(std::make_unique<PackReader>(algorithm, kBaseCacheBytes)) {
   for (Slot& slot : slots_) {
@@ -309,6 +310,9 @@ void ObjectStore::rescan(bool is_loose_listing_reset) const {
   const auto current = get_snapshot();
   Snapshot next;
   collect_directories(directory_, 0, next.directories);
+  if (!alternate_.empty()) {
+    collect_directories(alternate_, 1, next.directories);
+  }
   next.packs = scan_packs(next.directories, algorithm_, current->packs);
   if (!is_loose_listing_reset && next.packs == current->packs &&
       next.directories == current->directories) {

@@ -40,7 +40,8 @@ class DamagedObjectError final : public Error {
 class ObjectStore final : public git::ObjectSource {
  public:
   // `directory` is such as .git/objects. It need not exist until a pack is written.
-  ObjectStore(Path directory, git::HashAlgorithm algorithm);
+  // `alternate` is read as if the directory's own list of alternates had it.
+  ObjectStore(Path directory, git::HashAlgorithm algorithm, Path alternate = {});
   ~ObjectStore() override;
 
   // Bounds the cache of delta bases. Call it before any other thread uses the store.
@@ -98,6 +99,7 @@ class ObjectStore final : public git::ObjectSource {
   bool read_stored(const git::ObjectId& id, Read read) const;
 
   const Path directory_;
+  const Path alternate_;
   const git::HashAlgorithm algorithm_;
   std::unique_ptr<PackReader> pack_reader_;
 

@@ -3,14 +3,13 @@
 #include "client/fetch/bundled_trees.h"
 #include "client/fetch/history_slices.h"
 #include "client/following/followed_blobs.h"
-#include "client/following/history_cache.h"
 
 namespace weir::bench {
 
 SimulatedFollower::SimulatedFollower(const SourceRepository& source, client::Remote remote,
                                      const git::SparseProfile& profile, const git::ObjectId& head,
                                      const git::ObjectId& tip)
-    : source_(source), remote_(std::move(remote)), profile_(profile), head_(head), tips_{tip} {}
+    : source_(source), remote_(std::move(remote)), profile_(profile), head_(head), tip_(tip) {}
 
 void SimulatedFollower::run_round() {
   remote_.discover_nodes();
@@ -21,16 +20,12 @@ void SimulatedFollower::run_round() {
   }
   fetch_history(tip);
   fetch_blobs(tip);
-  tips_.push_back(tip);
-  if (tips_.size() > client::HistoryCache::kMaxIncrementCount) {
-    tips_.pop_front();
-  }
+  tip_ = tip;
 }
 
 void SimulatedFollower::fetch_history(const git::ObjectId& tip) {
-  wire::HistoryRequest request{
-      .algorithm = source_.get_algorithm(), .wants = {tip}, .haves = {tips_.begin(), tips_.end()}};
-  request.haves.push_back(head_);
+  const wire::HistoryRequest request{
+      .algorithm = source_.get_algorithm(), .wants = {tip}, .haves = {tip_, head_}};
   client::FetchContext context{remote_.for_transfer(/*is_small=*/true)};
   const wire::HistoryPlan plan = client::request_history_plan(
       remote_, request, {.max_inlined_tree_bytes = client::choose_inlined_tree_bytes(context)});

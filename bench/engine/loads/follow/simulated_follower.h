@@ -1,7 +1,5 @@
 #pragma once
 
-#include <deque>
-
 #include "bench/engine/target/deployment.h"
 #include "bench/engine/target/source_repository.h"
 #include "client/following/follow_schedule.h"
@@ -20,7 +18,7 @@ class SimulatedFollower {
                     const git::SparseProfile& profile, const git::ObjectId& head,
                     const git::ObjectId& tip);
 
-  const git::ObjectId& get_tip() const { return tips_.back(); }
+  const git::ObjectId& get_tip() const { return tip_; }
 
   // Throws corruption if an answer is wrong.
   void run_round();
@@ -35,7 +33,7 @@ class SimulatedFollower {
   const git::ObjectId head_;
   client::FollowedRefLister lister_{{"HEAD"}};
   client::FollowSchedule schedule_;
-  std::deque<git::ObjectId> tips_;  // Of the increments of its history, oldest first.
+  git::ObjectId tip_;
 };
 
 }  // namespace weir::bench

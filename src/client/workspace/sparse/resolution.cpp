@@ -13,7 +13,7 @@ void fetch_selected_trees(LocalRepository& repository, ObjectFetcher& fetcher,
   if (!repository.has_all_trees()) {
     const std::optional<git::ObjectId> head = repository.read_head().commit;
     fetch_cone_trees(
-        repository, fetcher, target,
+        fetcher, target,
         uses_sparse_index(repository, /*is_state_written=*/true) ? cone : git::SparseProfile(),
         head ? std::optional(CommitTree{*head, read_commit_tree(repository, fetcher, *head)})
              : std::nullopt);
