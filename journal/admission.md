@@ -120,3 +120,17 @@ At 200 Mbit/s, where the cores matter less, one pair gave 1.13 and 1.09, and 5.6
 ## The key exchange
 The test machine's OpenSSL configuration prefers P-384, at 3.8 ms a handshake against 0.7 for X25519. That order is an administrator's policy, and not OpenSSL's default, so Weir keeps following it.
 Fewer connections remove most of the cost. All figures here include P-384.
+
+## One system call for many TLS records
+OpenSSL writes each record of 16 KiB by itself, and with `TCP_NODELAY` each became a packet. An earlier prototype had been set aside, since the link bound the storm. But the test machines' links are tunnels that cost
+CPU time for each packet, hosts send through the same code, and the floor program already buffers its records. A write of up to 512 KiB is now encrypted into memory and sent with one call.
+
+Two `curl` processes read the 96 MB of `full`'s pieces twelve times from one voter, on a loopback with an MTU of 60,000. Six alternating runs, at a load average of 200:
+
+| | Server CPU-ms for each MB | Packets for each MB, both ways |
+|---|---|---|
+| A call for each record | 1.28 to 1.66 | 95 |
+| **One call** | 1.09 to 1.23 | 30 |
+| nginx, on the same files and with the same cipher | 1.10 to 1.31 | 94 |
+
+`BIO_f_buffer` would have been shorter, but the socket's count of sent bytes would then lead the kernel's by a whole buffer, and a slow reader would look stalled.

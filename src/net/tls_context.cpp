@@ -46,7 +46,7 @@ TlsContext create_server_tls_context(const TlsCredentials& credentials) {
   SSL_CTX_set_options(context, SSL_OP_CIPHER_SERVER_PREFERENCE);
   SSL_CTX_set_ciphersuites(
       context, "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256");
-  SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_ENABLE_PARTIAL_WRITE);
+  SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
   constexpr std::string_view kSessionContext = "weir";
   SSL_CTX_set_session_id_context(context, to_unsigned(kSessionContext.data()),
                                  kSessionContext.size());

@@ -7,6 +7,7 @@
 
 #include "net/certificate_authority.h"
 #include "net/server/handshake_queue.h"
+#include "net/server/tls_records.h"
 #include "util/blocking.h"
 #include "util/error.h"
 #include "util/text.h"
@@ -14,7 +15,6 @@
 namespace weir::net {
 namespace {
 
-constexpr size_t kTlsRecordBytes = 16 * kKibibyte;
 // A handshake message fits in the send buffer, unless the client has stopped reading.
 constexpr std::chrono::seconds kHandshakeWriteTimeout{1};
 // A response keeps its admission slot while it waits for the link, which bounds the queue that
@@ -83,33 +83,10 @@ void Socket::wait_for_input(Deadline deadline) {
 
 void Socket::write(std::initializer_list<ByteView> parts, Milliseconds stall_timeout) {
   if (tls_) {
-    write_encrypted(parts, stall_timeout);
+    write_plain({encrypt_tls_records(tls_.get(), parts)}, stall_timeout);
   } else {
     write_plain(parts, stall_timeout);
   }
-}
-
-void Socket::write_encrypted(std::initializer_list<ByteView> parts, Milliseconds stall_timeout) {
-  const auto write_records = [&](ByteView data) {
-    for (size_t size = 0; !data.empty(); data.remove_prefix(size)) {
-      const auto call = [&] { return SSL_write_ex(tls_.get(), data.data(), data.size(), &size); };
-      if (complete_tls_call(call, get_deadline_after(stall_timeout)) != SSL_ERROR_NONE) {
-        throw Error(ErrorCode::unavailable, "the client closed the connection");
-      }
-      record_sent_bytes(size);
-    }
-  };
-  // Small parts share a record, and so a system call.
-  Bytes joined;
-  for (const ByteView part : parts) {
-    if (part.size() < kTlsRecordBytes) {
-      joined += part;
-    } else {
-      write_records(std::exchange(joined, {}));
-      write_records(part);
-    }
-  }
-  write_records(joined);
 }
 
 int Socket::complete_tls_call(absl::FunctionRef<int()> call, Deadline deadline) {

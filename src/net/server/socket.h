@@ -38,7 +38,7 @@ class Socket {
   size_t read(MutableByteView buffer, Deadline deadline);
   // Returns when try_read() may make progress. Throws overloaded after try_evict().
   void wait_for_input(Deadline deadline);
-  // Sends the concatenation of at most four `parts`.
+  // Sends the concatenation of at most four `parts`. With TLS, it holds a copy of them meanwhile.
   void write(std::initializer_list<ByteView> parts, Milliseconds stall_timeout);
   // Returns when few written bytes are unacknowledged, when the client sends or closes, or at
   // `deadline`.
@@ -86,7 +86,6 @@ class Socket {
   // Returns null unless the client presented a certificate that was verified.
   X509* find_client_certificate() const;
   void write_plain(std::initializer_list<ByteView> parts, Milliseconds stall_timeout);
-  void write_encrypted(std::initializer_list<ByteView> parts, Milliseconds stall_timeout);
   // Repeats a TLS call until it succeeds, and returns its SSL_ERROR_ value: NONE, ZERO_RETURN if
   // the client has closed the connection, or WANT_READ.
   int complete_tls_call(absl::FunctionRef<int()> call, Deadline deadline);
