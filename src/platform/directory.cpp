@@ -19,6 +19,10 @@ std::optional<FileStatus> Directory::get_status_below(std::string_view path) con
 }
 
 std::optional<std::string> Directory::find_non_directory(std::string_view prefix) const {
+  // In a new tree, this saves a failed lookup for each level.
+  if (!get_status(std::string(prefix.substr(0, prefix.find('/'))).c_str())) {
+    return std::nullopt;
+  }
   for (; !prefix.empty(); prefix = get_parent_prefix(prefix)) {
     if (const std::optional<Directory> parent = open_below(get_parent_prefix(prefix))) {
       const auto status = parent->get_status(std::string(get_base_name(prefix)).c_str());

@@ -1,7 +1,5 @@
 #include "server/bundles/piece_builder.h"
 
-#include <numeric>
-
 #include "platform/threads.h"
 #include "server/native/record_encoder.h"
 #include "util/blocking.h"
@@ -11,6 +9,9 @@ namespace weir::server {
 namespace {
 
 constexpr uint64_t kRecordOverheadBytes = 128;
+// Faulting in a new buffer for each piece of whole blobs was a tenth of a first clone's CPU time.
+constexpr uint64_t kMinReusedBufferBytes = kMebibyte;
+constexpr uint64_t kMaxUnusedBufferBytes = 32 * kMebibyte;
 
 }  // namespace
 
@@ -45,30 +46,42 @@ PieceBuilder::PieceBuilder(SliceCaches& caches, Metrics& metrics)
     : caches_(caches),
       build_seconds_(metrics.add_duration_histogram("weir_bundle_build_seconds",
                                                     "Time to build one piece of a bundle")),
-      max_running_count_(get_core_count()) {}
+      max_running_count_(get_core_count()),
+      buffers_(kMaxUnusedBufferBytes) {}
 
-Bytes PieceBuilder::build_piece(const Repository& repository, const storage::ObjectReader& reader,
-                                const PieceKey& key) {
+PieceContent PieceBuilder::build_piece(const Repository& repository,
+                                       const storage::ObjectReader& reader, const PieceKey& key) {
   const Slot slot(*this);
   const Clock::time_point start_time = Clock::now();
   const auto* trees = std::get_if<TreePieceKey>(&key.source);
-  Bytes piece = trees != nullptr ? trees->build_piece({caches_.trees, repository.get_id(), reader})
-                                 : build_blob_piece(repository, reader, key);
+  PieceContent piece =
+      trees != nullptr
+          ? PieceContent(trees->build_piece({caches_.trees, repository.get_id(), reader}))
+          : build_blob_piece(repository, reader, key);
   build_seconds_.Observe(get_seconds_since(start_time));
   return piece;
 }
 
-Bytes PieceBuilder::build_blob_piece(const Repository& repository,
-                                     const storage::ObjectReader& reader, const PieceKey& key) {
+PieceContent PieceBuilder::build_blob_piece(const Repository& repository,
+                                            const storage::ObjectReader& reader,
+                                            const PieceKey& key) {
   TreeDiffer differ(repository.get_id(), reader, caches_.diffs);
   const std::vector<ChangedBlob> blobs = key.list_blobs(reader, differ);
   caches_.filler.fill_records(repository, reader, blobs, std::nullopt);
 
+  uint64_t max_bytes = kRecordOverheadBytes;
+  uint64_t whole_blob_bytes = 0;
+  for (const ChangedBlob& blob : blobs) {
+    max_bytes += blob.size + kRecordOverheadBytes;
+    whole_blob_bytes += blob.base_id.is_zero() ? blob.size : 0;
+  }
+  const std::shared_ptr<Bytes> buffer = whole_blob_bytes >= kMinReusedBufferBytes
+                                            ? buffers_.take_buffer()
+                                            : std::make_shared<Bytes>();
+  Bytes& piece = *buffer;
   // Growing the piece would copy it and fault in each page twice, and unused capacity is free.
-  Bytes piece = wire::encode_records_header(reader.get_algorithm());
-  piece.reserve(std::transform_reduce(
-      blobs.begin(), blobs.end(), piece.size(), std::plus(),
-      [](const ChangedBlob& blob) { return blob.size + kRecordOverheadBytes; }));
+  piece.reserve(max_bytes);
+  piece += wire::encode_records_header(reader.get_algorithm());
   Bytes records_with_bases;
   absl::flat_hash_set<std::pair<git::ObjectId, git::ObjectId>> written;
   for (const ChangedBlob& blob : blobs) {
@@ -83,7 +96,7 @@ Bytes PieceBuilder::build_blob_piece(const Repository& repository,
     (blob.base_id.is_zero() ? piece : records_with_bases) += record;
   }
   piece += wire::group_deltas(reader.get_algorithm(), records_with_bases);
-  return piece;
+  return PieceContent(buffer);
 }
 
 }  // namespace weir::server

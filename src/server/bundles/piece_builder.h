@@ -3,7 +3,9 @@
 #include <condition_variable>
 
 #include "server/bundles/piece_key.h"
+#include "server/bundles/piece_store.h"
 #include "server/native/slice_caches.h"
+#include "util/buffer_pool.h"
 
 namespace weir::server {
 
@@ -24,18 +26,19 @@ class PieceBuilder {
   PieceBuilder(SliceCaches& caches, Metrics& metrics);
 
   // `reader` reads `repository`, and has the required objects of `key`.
-  Bytes build_piece(const Repository& repository, const storage::ObjectReader& reader,
-                    const PieceKey& key);
+  PieceContent build_piece(const Repository& repository, const storage::ObjectReader& reader,
+                           const PieceKey& key);
 
  private:
   class Slot;
 
-  Bytes build_blob_piece(const Repository& repository, const storage::ObjectReader& reader,
-                         const PieceKey& key);
+  PieceContent build_blob_piece(const Repository& repository, const storage::ObjectReader& reader,
+                                const PieceKey& key);
 
   SliceCaches& caches_;
   prometheus::Histogram& build_seconds_;
   const size_t max_running_count_;
+  BufferPool buffers_;
 
   std::mutex mutex_;  // Guards `running_count_`.
   std::condition_variable slot_released_;

@@ -55,8 +55,8 @@ uint64_t compute_file_checksum(const Path& path, const PieceContent& content) {
 
 }  // namespace
 
-PieceContent::PieceContent(Bytes bytes)
-    : size_(bytes.size()), bytes_(std::make_shared<const Bytes>(std::move(bytes))) {
+PieceContent::PieceContent(std::shared_ptr<const Bytes> bytes)
+    : size_(bytes->size()), bytes_(std::move(bytes)) {
   checksum_ = compute_content_checksum();
 }
 

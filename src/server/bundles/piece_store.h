@@ -15,8 +15,10 @@ namespace weir::server {
 // The bytes of one piece of a bundle, in memory or in an open file. Copies share them. Thread-safe.
 class PieceContent {
  public:
-  // Computes the checksum.
-  explicit PieceContent(Bytes bytes);
+  // These compute the checksum.
+  explicit PieceContent(std::shared_ptr<const Bytes> bytes);
+  explicit PieceContent(Bytes bytes)
+      : PieceContent(std::make_shared<const Bytes>(std::move(bytes))) {}
 
   uint64_t get_size() const { return size_; }
   // Detects accidental damage, on a disk or between nodes.

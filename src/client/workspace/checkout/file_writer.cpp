@@ -407,7 +407,12 @@ bool FileWriter::try_publish_file(const Directory& directory, const FileChange& 
     return false;
   }
   std::move(remove_on_failure).Cancel();
-  finish_file(*file, change, status, status.size);
+  if (is_staged) {
+    finish_file(*file, change, status, status.size);
+  } else {
+    change.new_record->set_stat(StatData::from_status(status));
+    flusher_.add_written_file(*file, status.size);
+  }
   return true;
 }
 
