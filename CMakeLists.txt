@@ -57,7 +57,9 @@ if(WEIR_BUILD_TESTS)
   add_library(fault_injection MODULE tests/support/fault_injection/fault_injection.cpp
                                      tests/support/fault_injection/detach_log.cpp
                                      tests/support/fault_injection/sha1_alias.cpp)
-  set_target_properties(fault_injection PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+  add_library(jitter MODULE tests/support/fault_injection/jitter.cpp)
+  set_target_properties(fault_injection jitter
+                        PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
   include(cmake/fuzzing.cmake)
 endif()
 

@@ -4,6 +4,7 @@ from collections import defaultdict
 
 import pytest
 from runner.durations import read_durations, select_quick_tests, write_durations
+from runner.jitter import enable_jitter
 from runner.scheduler import LongestFirstScheduler
 from runner.temporary_files import TemporaryFiles
 
@@ -41,6 +42,8 @@ class DurationRecorder:
 
 def pytest_addoption(parser: pytest.Parser) -> None:
     parser.addoption("--quick", action="store_true", help="run the shortest tests of each file")
+    # CI runs without it: it doubles the time, and a test of a timeout may fail by its delays.
+    parser.addoption("--jitter", action="store_true", help="add random delays, to find races")
     parser.addoption(
         "--case-workers", type=int, default=0, help="how many of the workers run only cases"
     )
@@ -51,6 +54,8 @@ def pytest_addoption(parser: pytest.Parser) -> None:
 
 def pytest_configure(config: pytest.Config) -> None:
     config.pluginmanager.register(TemporaryFiles())
+    if config.option.jitter:
+        enable_jitter()
     if config.option.record_durations and not hasattr(config, "workerinput"):
         config.pluginmanager.register(DurationRecorder())
 
