@@ -16,9 +16,18 @@ Making the inodes durable before the writes would cost every sync a flush. `test
 ### `weir verify` called a fresh agent damaged
 
 A blob with mixed line endings under `eol=crlf`, or with an expanded `$Id$`, cannot be derived from its file. Without a second copy the comparison had nothing else, and exited with 8, for which the manual advises a new clone.
-It now fetches the blobs of those files. `test_verify_accepts_files_whose_conversion_is_irreversible`.
+It now fetches the blobs of those files. The first fix covered only files whose stat data is trusted, and failed 6 of 8 parallel runs of its test, in which the file had the time of the index. `test_verify_accepts_files_whose_conversion_is_irreversible`.
 
 ### A forced sync failed for good on an unreadable large file
 
 A job ran `chmod 0` on a file of 8 MiB or more that the next commit changes. The download opened it as a source of chunks, and exited with 9. An unreadable file is now no source.
 `test_forced_sync_replaces_a_large_file_that_cannot_be_read`.
+
+### A paused sync overwrote the saves to 195 files
+
+Without a second copy, the pass opens up to 384 uncached files ahead, each under a lease, and checked their stat data only then. The kernel ends a lease 45 s after another process has begun to wait for it.
+With the sync stopped and a save to each of 600 files, 195 saves waited that long, succeeded, and were then overwritten, with exit code 0. The edited line was one that the commit replaces, so the delta's result had the right hash.
+A default workspace lost 2, the files that its threads were about to write.
+
+A prefetched file is now examined again at its use, for one `fstat` of each uncached file. What remains is one file for each thread, between that call and its write, which no check can close: the manual lists it.
+A hard link needs no 45 s, so `test_prefetched_files_are_examined_again_before_they_are_overwritten` uses those: 203 links changed before the fix.

@@ -1,10 +1,13 @@
 """`weir clone --agent`."""
 
+import os
 import random
+import signal
+import subprocess
 
 import pytest
 from support.git import Git, find_git_program
-from support.programs import run_weir
+from support.programs import find_program, inject_faults, make_environment, run_weir
 from support.workspaces import Workspace, make_link
 
 SETTINGS = ("index.sparse", "weir.keepBlobs", "weir.retryTimeout")
@@ -142,3 +145,27 @@ def test_trees_and_blobs_of_earlier_jobs_are_evicted(origin, has_local_commit):
     agent.run("gc", "-q")
     agent.run_weir("sync", "--force", first)
     origin.check_workspace(agent, first)
+
+
+def test_prefetched_files_are_examined_again_before_they_are_overwritten(origin):
+    """A lease stops no hard link, and no save once the sync has been paused for 45 s."""
+    old_files = {f"src/{index}": f"old {index}\n" * 100 for index in range(2000)}
+    origin.commit(old_files)
+    agent = origin.clone("--agent")
+    commit = origin.commit({path: f"{content}new" for path, content in old_files.items()})
+    for path in old_files:
+        with (agent.path / path).open() as file:
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    environment = make_environment(inject_faults(WEIR_STOP_AT=200))
+    command = [find_program("weir"), "-q", "sync", commit]
+    with subprocess.Popen(command, cwd=agent.path, env=environment) as process:
+        os.waitid(os.P_PID, process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+        links = [origin.directory / f"link-{index}" for index in range(len(old_files))]
+        for path, link in zip(old_files, links):
+            link.hardlink_to(agent.path / path)
+        sizes = [link.stat().st_size for link in links]
+        process.send_signal(signal.SIGCONT)
+    assert process.returncode == 0
+    origin.check_workspace(agent, commit)
+    # Each of up to 16 threads may have been between its check and its write.
+    assert sum(link.stat().st_size != size for link, size in zip(links, sizes)) <= 16

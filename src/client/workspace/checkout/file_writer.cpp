@@ -148,7 +148,9 @@ void FileWriter::close_prefetched_files() {
 
 std::optional<File> FileWriter::open_old_file(ThreadState& state, const FileChange& change) {
   if (auto prefetched = state.prefetched_files.extract(&change)) {
-    return std::move(prefetched.mapped());
+    // A lease stops neither a rename nor a hard link, and the kernel ends it after 45 s of a pause.
+    const bool is_unchanged = change.disk_stat.matches(get_file_status(prefetched.mapped()));
+    return is_unchanged ? std::optional(std::move(prefetched.mapped())) : std::nullopt;
   }
   const Directory* directory =
       change.disk_state == DiskState::rewritable ? enter_directory(state, change) : nullptr;
