@@ -31,3 +31,11 @@ A default workspace lost 2, the files that its threads were about to write.
 
 A prefetched file is now examined again at its use, for one `fstat` of each uncached file. What remains is one file for each thread, between that call and its write, which no check can close: the manual lists it.
 A hard link needs no 45 s, so `test_prefetched_files_are_examined_again_before_they_are_overwritten` uses those: 203 links changed before the fix.
+
+### A forced sync kept a file of a former filter driver
+
+An unforced sync or `git checkout` changed which driver a path has, and left its file, as Git does. The next forced sync must rewrite that file, and two shortcuts hid it. Without a stored blob, a file above 1 KiB was never taken for
+an unfiltered one, also by `weir verify --clean`. And a file with its blob's size was taken for unconverted, which a driver such as `tr` disproves.
+
+The size limit now holds only for files that the exact stamp covers. The stamp also has the checksum of the attributes alone, and if that differs every file is read once.
+Dropping the second shortcut altogether would hash each directory that an unforced sync has touched. `test_forced_sync_applies_the_driver_that_an_unforced_one_has_changed`.

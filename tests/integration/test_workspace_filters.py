@@ -33,6 +33,27 @@ def check_new_files(origin, workspace):
     workspace.run_weir("verify", "--clean")
 
 
+@pytest.mark.parametrize("options", [[], ["--agent"]])
+@pytest.mark.parametrize("adds_driver", [True, False])
+def test_forced_sync_applies_the_driver_that_an_unforced_one_has_changed(
+    origin, tmp_path, options, adds_driver
+):
+    settings = "".join(f"{key} = {value}\n" for key, value in CONFIG.items())
+    (tmp_path / "config").write_text(f'[filter "upper"]\n{settings}')
+    env = {"GIT_CONFIG_GLOBAL": str(tmp_path / "config")}
+    attributes = ["", "*.up filter=upper\n"][:: 1 if adds_driver else -1]
+    content = "longer than a pointer\n" * 100
+    old_commit = origin.commit({".gitattributes": attributes[0], "a.up": content})
+    clone = origin.clone(*options, env=env)
+    os.utime(clone.path / "a.up", (1, 1))  # Its stat data is then not racy.
+    clone.run_weir("sync", "--force", old_commit, env=env)
+    new_commit = origin.commit({".gitattributes": attributes[1]})
+    clone.run_weir("sync", new_commit, env=env)
+    assert clone.run_weir("verify", "--clean", env=env, check=False).returncode != 0
+    clone.run_weir("sync", "--force", new_commit, env=env)
+    assert (clone.path / "a.up").read_text() == (content.upper() if adds_driver else content)
+
+
 def test_smudged_file_is_no_edit_but_an_edited_one_is(origin, workspace):
     (workspace.path / "a.up").write_text("MINE\n")
     assert "a.up (local edit)" in workspace.run_weir("sync", check=False).stderr

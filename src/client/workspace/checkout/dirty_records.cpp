@@ -56,14 +56,15 @@ bool may_have_other_conversion(const WorkingDirectory& tree, const Attributes& a
   if (tree.filters.is_known(conversion.filter_driver)) {
     return false;
   }
-  // Every conversion changes the size.
+  // Line endings and keywords change the size.
   const auto header = tree.objects.try_read_header(record.get_id());
   return conversion.may_change_blob() || !header || header->size != entry.status.size;
 }
 
+// Without `reads_any_size`, and if the blob is not stored, a file above the maximum size of a Git
+// LFS pointer is not read.
 bool is_unfiltered(const WorkingDirectory& tree, const Attributes& attributes,
-                   const DiskEntry& entry, const IndexRecord& record) {
-  // If the blob is not stored, a file above the maximum size of a Git LFS pointer is not read.
+                   const DiskEntry& entry, const IndexRecord& record, bool reads_any_size) {
   constexpr uint64_t kMaxPointerBytes = kKibibyte;
   if (!record.is_regular_file() || !entry.status.is_regular_file() ||
       !tree.filters.has_any_smudge_command() ||
@@ -72,7 +73,7 @@ bool is_unfiltered(const WorkingDirectory& tree, const Attributes& attributes,
   }
   const auto size = entry.status.size;
   const auto header = tree.objects.try_read_header(record.get_id());
-  return (header ? header->size == size : size <= kMaxPointerBytes) &&
+  return (header ? header->size == size : reads_any_size || size <= kMaxPointerBytes) &&
          has_stored_bytes(entry, record.get_id());
 }
 
@@ -102,17 +103,21 @@ DirtyCheckResult mark_dirty_records(const GitDirectory& git_directory, const Wor
   std::mutex mutex;
   std::vector<IndexRecord*> dirty;
   std::vector<std::pair<IndexRecord*, StatData>> stale;
-  std::vector<bool> is_stamped = read_exact_stamp(git_directory, tree, index);
+  StampCoverage stamp = read_exact_stamp(git_directory, tree, index);
+  std::vector<bool>& is_stamped = stamp.is_covered;
   const auto is_unmodified = [&](const DiskEntry& entry, const IndexRecord& record) {
-    if (options.marks_unfiltered_files && is_unfiltered(tree, attributes, entry, record)) {
+    const bool is_unproven = !is_stamped[&record - index.records.data()];
+    if (options.marks_unfiltered_files &&
+        is_unfiltered(tree, attributes, entry, record, /*reads_any_size=*/is_unproven)) {
       return false;
     }
     if (!options.trusts_stat_data) {
       return has_version_on_disk(comparator, entry, record);
     }
-    const bool needs_content = record.matches(entry.status) &&
-                               !is_stamped[&record - index.records.data()] &&
-                               may_have_other_conversion(tree, attributes, entry, record);
+    // A filter driver or an encoding of the former attributes may have kept the size.
+    const bool needs_content =
+        record.matches(entry.status) && is_unproven &&
+        (stamp.has_other_attributes || may_have_other_conversion(tree, attributes, entry, record));
     return needs_content ? comparator.has_version(entry, record)
                          : comparator.is_unmodified(entry, record);
   };
@@ -176,7 +181,8 @@ std::optional<std::string> find_unfiltered_file(const WorkingDirectory& tree,
     const char* name = get_base_name(path).data();
     const std::optional<Directory> directory = tree.root.open_below(get_parent_prefix(path));
     const auto status = directory ? directory->get_status(name) : std::nullopt;
-    if (!status || !is_unfiltered(tree, attributes, {*directory, path, name, *status}, record)) {
+    if (!status || !is_unfiltered(tree, attributes, {*directory, path, name, *status}, record,
+                                  /*reads_any_size=*/true)) {
       continue;
     }
     const git::ObjectId id = record.get_id();

@@ -27,9 +27,8 @@ uint64_t compute_attribute_checksum(const WorkingDirectory& tree, const EncodedI
 }
 
 // Visits each run of consecutive records that share a directory.
-void visit_runs(const WorkingDirectory& tree, const EncodedIndex& index,
+void visit_runs(uint64_t attribute_checksum, const EncodedIndex& index,
                 absl::FunctionRef<void(size_t record_count, uint64_t checksum)> visit) {
-  const uint64_t attribute_checksum = compute_attribute_checksum(tree, index);
   for (auto record = index.records.begin(); record != index.records.end();) {
     const auto first = record;
     const std::string_view prefix = get_parent_prefix(first->get_path());
@@ -44,21 +43,25 @@ void visit_runs(const WorkingDirectory& tree, const EncodedIndex& index,
 
 }  // namespace
 
-std::vector<bool> read_exact_stamp(const GitDirectory& directory, const WorkingDirectory& tree,
-                                   const EncodedIndex& index) {
+StampCoverage read_exact_stamp(const GitDirectory& directory, const WorkingDirectory& tree,
+                               const EncodedIndex& index) {
   const absl::flat_hash_set<uint64_t> checksums =
       read_checksum_list(directory.git_dir / kStampName, kHeader);
+  const uint64_t attribute_checksum = compute_attribute_checksum(tree, index);
   std::vector<bool> is_covered;
-  visit_runs(tree, index, [&](size_t record_count, uint64_t checksum) {
+  visit_runs(attribute_checksum, index, [&](size_t record_count, uint64_t checksum) {
     is_covered.insert(is_covered.end(), record_count, checksums.contains(checksum));
   });
-  return is_covered;
+  return {.is_covered = std::move(is_covered),
+          .has_other_attributes = !checksums.empty() && !checksums.contains(attribute_checksum)};
 }
 
 void write_exact_stamp(const GitDirectory& directory, const WorkingDirectory& tree,
                        const EncodedIndex& index) {
   Bytes content(kHeader);
-  visit_runs(tree, index, [&](size_t /*record_count*/, uint64_t checksum) {
+  const uint64_t attribute_checksum = compute_attribute_checksum(tree, index);
+  Encoder(content).write_fixed(attribute_checksum);
+  visit_runs(attribute_checksum, index, [&](size_t /*record_count*/, uint64_t checksum) {
     Encoder(content).write_fixed(checksum);
   });
   try {

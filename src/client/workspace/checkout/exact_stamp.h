@@ -5,9 +5,9 @@
 // none of these faults if it matches a record that the stamped index had too, and the attributes
 // are the same.
 //
-// The stamp is `weir-exact` in the Git directory. It has a checksum of the attributes and of each
-// run of records that share a directory. It is a cache: an older, damaged or absent one only costs
-// comparisons.
+// The stamp is `weir-exact` in the Git directory. It has a checksum of the attributes, and one of
+// them and each run of records that share a directory. It is a cache: an older, damaged or absent
+// one only costs comparisons.
 
 #pragma once
 
@@ -15,9 +15,13 @@
 
 namespace weir::client {
 
-// Returns whether the stamp covers each record of `index`.
-std::vector<bool> read_exact_stamp(const GitDirectory& directory, const WorkingDirectory& tree,
-                                   const EncodedIndex& index);
+struct StampCoverage {
+  std::vector<bool> is_covered;       // For each record.
+  bool has_other_attributes = false;  // There is a stamp, and the attributes have changed since.
+};
+
+StampCoverage read_exact_stamp(const GitDirectory& directory, const WorkingDirectory& tree,
+                               const EncodedIndex& index);
 
 // Replaces the stamp by one for `index`. It ignores errors.
 void write_exact_stamp(const GitDirectory& directory, const WorkingDirectory& tree,
