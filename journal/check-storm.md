@@ -23,6 +23,9 @@ It now fetches the blobs of those files. The first fix covered only files whose 
 A job ran `chmod 0` on a file of 8 MiB or more that the next commit changes. The download opened it as a source of chunks, and exited with 9. An unreadable file is now no source.
 `test_forced_sync_replaces_a_large_file_that_cannot_be_read`.
 
+The same kind came up for a file that stays, and whose permissions a forced sync leaves alone: a `lockable` one, or one with another hard link. A file that the comparison cannot read is now replaced.
+`test_forced_sync_replaces_unreadable_files_whose_permissions_it_keeps`. The checker found neither while its agents ran as root.
+
 ### A paused sync overwrote the saves to 195 files
 
 Without a second copy, the pass opens up to 384 uncached files ahead, each under a lease, and checked their stat data only then. The kernel ends a lease 45 s after another process has begun to wait for it.

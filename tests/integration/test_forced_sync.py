@@ -443,6 +443,16 @@ def test_forced_sync_replaces_a_large_file_that_cannot_be_read(origin):
     origin.check_workspace(agent, commit)
 
 
+def test_forced_sync_replaces_unreadable_files_whose_permissions_it_keeps(origin):
+    commit = origin.commit({".gitattributes": "art lockable\n", "art": "art", "linked": "text"})
+    workspace = origin.clone()
+    os.link(workspace.path / "linked", origin.directory / "link")
+    for name in ("art", "linked"):
+        (workspace.path / name).chmod(0)
+    run_without_capabilities(workspace, "sync", "--force", commit)
+    run_without_capabilities(workspace, "verify", "--clean")
+
+
 def test_reflog_does_not_call_a_forced_reset_a_fast_forward(origin):
     commit = origin.commit({"file": "1"})
     workspace = origin.clone()

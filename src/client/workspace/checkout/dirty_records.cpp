@@ -31,13 +31,18 @@ bool reset_file_permissions(const Directory& directory, const char* name, const 
 // After a writeback error, the page cache may hold clean pages that the disk lacks.
 bool has_version_on_disk(const FileComparator& comparator, const DiskEntry& entry,
                          const IndexRecord& record) {
+  if (const auto file = entry.status.is_regular_file()
+                            ? entry.directory.try_open_for_reading(entry.name)
+                            : std::nullopt) {
+    file->drop_cached_pages();
+  }
+  return comparator.has_version(entry, record);
+}
+
+// A file that cannot be read is replaced, as a lockable one whose permissions a job has removed.
+bool try_compare_file(absl::FunctionRef<bool()> is_unmodified) {
   try {
-    if (const auto file = entry.status.is_regular_file()
-                              ? entry.directory.try_open_for_reading(entry.name)
-                              : std::nullopt) {
-      file->drop_cached_pages();
-    }
-    return comparator.has_version(entry, record);
+    return is_unmodified();
   } catch (const Error& error) {
     if (error.get_code() != ErrorCode::io_failure) {
       throw;
@@ -130,8 +135,9 @@ DirtyCheckResult mark_dirty_records(const GitDirectory& git_directory, const Wor
           reset_file_permissions(*directory, name, *status, *record, attributes)) {
         status = directory->get_status(name);
       }
-      if (!status || record->is_unmerged() || record->is_intent_to_add() ||
-          !is_unmodified({*directory, record->get_path(), name, *status}, *record)) {
+      if (!status || record->is_unmerged() || record->is_intent_to_add() || !try_compare_file([&] {
+            return is_unmodified({*directory, record->get_path(), name, *status}, *record);
+          })) {
         const std::scoped_lock lock(mutex);
         dirty.push_back(record);
       } else if (record->is_assumed_unchanged() != options.assumes_unchanged ||
