@@ -326,9 +326,11 @@ def test_many_rounds_leave_a_bounded_number_of_packs(origin, host_store):
     for seed in range(1, 41):
         origin.commit(make_files(f"art/{seed}", seed, 2))
         wait_until_followed(workspace)
-    assert len(list(host_store.glob("*/followed-2/*/history/pack/*.pack"))) <= 14
+    inodes = {pack.stat().st_ino for pack in host_store.glob("*/followed-2/*/history/pack/*.pack")}
+    assert 0 < len(inodes) <= 13
     assert len(list(host_store.glob("*/followed-2/*/blobs/pack/*.pack"))) <= 10
     assert sync(workspace)["received_bytes"] < MAX_MERGE_BYTES
+    assert inodes <= {pack.stat().st_ino for pack in workspace.path.glob(".git/objects/pack/*")}
     check_synced(origin, workspace)
 
 

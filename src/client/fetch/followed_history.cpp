@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "client/fetch/reference_check.h"
 #include "client/host_store/host_store.h"
 #include "client/store/object_copier.h"
 #include "client/store/promisor_objects.h"
@@ -24,13 +23,13 @@ constexpr size_t kTreesPerTask = 256;
 class HistoryWalk {
  public:
   HistoryWalk(const ObjectStore& followed, const proto::FollowedTips& tips,
-              LocalRepository& repository, std::span<const git::ObjectId> haves)
+              LocalRepository& repository, std::span<const git::ObjectId> haves, bool has_trees)
       : followed_(followed),
         stored_(repository.get_objects()),
         haves_(haves),
         boundary_(tips.boundary().begin(), tips.boundary().end()),
         is_shallow_(repository.is_shallow()),
-        has_trees_(RequiredTypes::for_request({.filter = tips.filter()}).trees),
+        has_trees_(has_trees),
         has_blobs_(tips.filter() != "blob:none") {}
 
   FollowedHistory::ReachedObjects run(std::span<const git::ObjectId> roots) {
@@ -45,7 +44,7 @@ class HistoryWalk {
       commits_.pop_back();
       add_commit_references(id);
     }
-    while (!trees_.empty()) {
+    while (has_trees_ && !trees_.empty()) {
       add_tree_references(std::exchange(trees_, {}));
     }
     return std::move(reached_);
@@ -167,6 +166,10 @@ std::optional<Bytes> read_checked_file(const Path& path) {
   return is_intact ? std::optional(std::move(content)) : std::nullopt;
 }
 
+uint64_t compute_pack_checksum(const Pack& pack) {
+  return compute_checksum(pack.get_pack_file(), compute_checksum(pack.get_index_file()));
+}
+
 FollowedHistory::FollowedHistory(const Path& followed_directory, LocalRepository& repository)
     : repository_(repository),
       objects_(followed_directory / "history", repository.get_algorithm()),
@@ -191,6 +194,14 @@ void FollowedHistory::write_tips() const {
   write_checked_file(objects_.get_directory() / kTipsFileName, tips_.SerializeAsString());
 }
 
+PackPointer FollowedHistory::find_pack(const proto::FollowedTips::Pack& record) const {
+  const PackList packs = objects_.get_packs();
+  const auto pack = std::ranges::find(packs, record.name(), [](const PackPointer& candidate) {
+    return candidate->get_path().filename().string();
+  });
+  return pack == packs.end() ? nullptr : *pack;
+}
+
 wire::HistoryRequest FollowedHistory::extend_request(wire::HistoryRequest request) const {
   for (const proto::FollowedTips::Tip& tip : tips_.tips()) {
     request.haves.push_back(git::ObjectId::from_bytes(tip.commit()));
@@ -205,7 +216,7 @@ wire::HistoryRequest FollowedHistory::extend_request(wire::HistoryRequest reques
 
 FollowedHistory::ReachedObjects FollowedHistory::find_reached_objects(
     std::span<const git::ObjectId> roots, std::span<const git::ObjectId> haves) const {
-  return HistoryWalk(objects_, tips_, repository_, haves).run(roots);
+  return HistoryWalk(objects_, tips_, repository_, haves, repository_.has_all_trees()).run(roots);
 }
 
 std::vector<Path> FollowedHistory::copy_objects(absl::flat_hash_set<git::ObjectId> ids,
@@ -235,9 +246,47 @@ std::vector<Path> FollowedHistory::copy_objects(absl::flat_hash_set<git::ObjectI
   return paths;
 }
 
+std::vector<git::ObjectId> FollowedHistory::link_reached_packs(
+    std::span<const git::ObjectId> roots, std::span<const git::ObjectId> haves) const {
+  const ObjectStore& stored = repository_.get_objects();
+  const PromisorObjects promisor_objects(stored);
+  const ReachedObjects commits =
+      HistoryWalk(objects_, tips_, repository_, haves, /*has_trees=*/false).run(roots);
+  PackList packs;
+  std::vector<git::ObjectId> linked_tips;
+  for (const proto::FollowedTips::Pack& record : tips_.packs()) {
+    std::vector<git::ObjectId> new_tips;
+    std::ranges::transform(record.tips(), std::back_inserter(new_tips), git::ObjectId::from_bytes);
+    std::erase_if(new_tips, [&](const git::ObjectId& id) { return promisor_objects.contains(id); });
+    if (!std::ranges::all_of(new_tips, [&](const auto& id) { return commits.ids.contains(id); })) {
+      break;
+    }
+    if (new_tips.empty()) {
+      continue;
+    }
+    const PackPointer& pack = packs.emplace_back(find_pack(record));
+    if (!pack || !can_link_pack(*pack, stored) ||
+        compute_pack_checksum(*pack) != record.checksum()) {
+      return {};
+    }
+    linked_tips.insert(linked_tips.begin(), new_tips.rbegin(), new_tips.rend());
+  }
+  for (const PackPointer& pack : packs) {
+    if (!try_link_pack(*pack, stored)) {
+      throw Error(ErrorCode::io_failure, "cannot link {}", pack->get_path().string());
+    }
+  }
+  return linked_tips;
+}
+
 void FollowedHistory::import_objects(std::span<const git::ObjectId> roots,
                                      std::span<const git::ObjectId> haves) const {
-  ReachedObjects reached = find_reached_objects(roots, haves);
+  std::vector<git::ObjectId> new_haves;
+  if (repository_.has_all_trees() && tips_.boundary().empty()) {
+    new_haves = link_reached_packs(roots, haves);
+  }
+  new_haves.insert(new_haves.end(), haves.begin(), haves.end());
+  ReachedObjects reached = find_reached_objects(roots, new_haves);
   update_shallow_boundary(repository_.get_directory(), reached.boundary, {});
   copy_objects(std::move(reached.ids), repository_.get_objects());
 }

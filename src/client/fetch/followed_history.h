@@ -1,8 +1,7 @@
 // History that a follower has fetched ahead into the host store (docs/internals/following.md).
 //
 // It is an ordinary objects directory and a list of tips. A fetch offers the tips as haves, and
-// then copies only what its wants reach, which it hashes and checks for completeness. So the
-// cluster still decides every fetch, and nothing here is trusted.
+// then takes only what its wants reach, so the cluster still decides every fetch.
 
 #pragma once
 
@@ -28,6 +27,8 @@ void write_checked_file(const Path& path, ByteView content);
 // Returns nullopt if the file is absent or damaged.
 std::optional<Bytes> read_checked_file(const Path& path);
 
+uint64_t compute_pack_checksum(const Pack& pack);
+
 // Not thread-safe.
 class FollowedHistory {
  public:
@@ -43,6 +44,8 @@ class FollowedHistory {
   const ObjectStore& get_objects() const { return objects_; }
   proto::FollowedTips& get_tips() { return tips_; }
   void write_tips() const;
+  // Returns null if it is absent.
+  PackPointer find_pack(const proto::FollowedTips::Pack& record) const;
 
   // Returns `request` as it would be if the workspace had every tip.
   wire::HistoryRequest extend_request(wire::HistoryRequest request) const;
@@ -59,6 +62,11 @@ class FollowedHistory {
                       std::span<const git::ObjectId> haves) const;
 
  private:
+  // Links the oldest packs for as long as `roots` reach their tips, and returns those tips. Reading
+  // their trees would take ten times as long as a download nearby (journal/following.md).
+  std::vector<git::ObjectId> link_reached_packs(std::span<const git::ObjectId> roots,
+                                                std::span<const git::ObjectId> haves) const;
+
   LocalRepository& repository_;
   const ObjectStore objects_;
   proto::FollowedTips tips_;

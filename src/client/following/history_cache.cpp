@@ -14,8 +14,10 @@ namespace weir::client {
 namespace {
 
 using Tip = proto::FollowedTips::Tip;
+using PackRecord = proto::FollowedTips::Pack;
 
-constexpr size_t kMaxSmallPackCount = 12;
+// A sync may link each pack, at the cost of two syncs of a directory.
+constexpr int kMaxPackCount = 12;
 
 }  // namespace
 
@@ -35,10 +37,7 @@ void HistoryCache::fetch_history(FetchContext& context, const wire::Ref& ref,
   auto& tips = *history_.get_tips().mutable_tips();
   std::vector<git::ObjectId> boundary;
   if (std::ranges::count(tips, ref.id.get_bytes(), &Tip::commit) == 0) {
-    const auto is_exempt = [](const Pack& pack) { return find_sole_large_blob(pack).has_value(); };
-    history_.get_objects().refresh();
-    merge_small_packs(history_.get_objects(),
-                      {.max_small_pack_count = kMaxSmallPackCount, .is_exempt = is_exempt});
+    merge_newest_packs();
     const wire::HistoryRequest request =
         history_.extend_request({.algorithm = repository_.get_algorithm(),
                                  .wants = {ref.id},
@@ -52,6 +51,7 @@ void HistoryCache::fetch_history(FetchContext& context, const wire::Ref& ref,
     run_transfer([&] {
       download_reachable_objects(context, view_, request, progress, {.accept_plan = accept_plan});
     });
+    record_new_packs({Bytes(ref.id.get_bytes())});
   }
   auto tip = std::ranges::find(tips, ref.name, &Tip::ref_name);
   if (view_.find_type(ref.id) != git::ObjectType::commit ||
@@ -65,6 +65,61 @@ void HistoryCache::fetch_history(FetchContext& context, const wire::Ref& ref,
   for (const git::ObjectId& id : boundary) {
     history_.get_tips().add_boundary(Bytes(id.get_bytes()));
   }
+  history_.write_tips();
+}
+
+void HistoryCache::record_new_packs(const std::vector<Bytes>& tips) {
+  history_.get_objects().refresh();
+  PackList packs = history_.get_objects().get_packs();
+  for (const PackRecord& record : history_.get_tips().packs()) {
+    std::erase(packs, history_.find_pack(record));
+  }
+  // Git takes a tip in a promisor pack as proof of its history, so that pack is linked last.
+  std::ranges::stable_partition(packs, [&](const PackPointer& pack) {
+    return !pack->get_index().find_position(git::ObjectId::from_bytes(tips.back()));
+  });
+  for (const PackPointer& pack : packs) {
+    PackRecord& record = *history_.get_tips().add_packs();
+    record.set_name(pack->get_path().filename());
+    record.set_checksum(compute_pack_checksum(*pack));
+    record.mutable_tips()->Assign(tips.begin(), tips.end());
+  }
+}
+
+// It takes the newest two, and each earlier one that is not much larger than the result. So sizes
+// fall geometrically, and the order of the list holds.
+void HistoryCache::merge_newest_packs() {
+  auto& records = *history_.get_tips().mutable_packs();
+  if (records.size() <= kMaxPackCount) {
+    return;
+  }
+  std::vector<Bytes> tips;
+  absl::flat_hash_set<const Pack*> selected_packs;
+  for (uint64_t byte_count = 0; !records.empty(); records.RemoveLast()) {
+    const PackRecord& record = *records.rbegin();
+    const PackPointer pack = history_.find_pack(record);
+    if (!pack) {
+      throw Error(ErrorCode::corruption, "the followed {} was evicted", record.name());
+    }
+    const uint64_t size = pack->get_data().size();
+    // The packs of one fetch refer to each other.
+    if (records.size() < kMaxPackCount && size > 2 * byte_count && record.tips(0) != tips.front()) {
+      break;
+    }
+    if (tips.empty() || record.tips(0) != tips.front()) {
+      tips.insert(tips.begin(), record.tips().begin(), record.tips().end());
+    }
+    if (compute_pack_checksum(*pack) != record.checksum()) {
+      throw Error(ErrorCode::corruption, "the followed {} is damaged", record.name());
+    }
+    selected_packs.insert(pack.get());
+    byte_count += size;
+  }
+  const auto is_exempt = [&](const Pack& pack) {
+    return !selected_packs.contains(&pack) || find_sole_large_blob(pack).has_value();
+  };
+  merge_small_packs(history_.get_objects(), {.max_small_pack_count = 1, .is_exempt = is_exempt});
+  record_new_packs(tips);
   history_.write_tips();
 }
 
@@ -102,7 +157,12 @@ void HistoryCache::collect_garbage() {
     stored_count += pack->get_index().get_entry_count();
   }
   remove_stale_pack_files(objects);
-  if (2 * reached.ids.size() > stored_count) {
+  const auto is_present = [&](const PackRecord& pack) {
+    return history_.find_pack(pack) != nullptr;
+  };
+  if (2 * reached.ids.size() > stored_count &&
+      std::cmp_equal(old_packs.size(), tips.packs_size()) &&
+      std::ranges::all_of(tips.packs(), is_present)) {
     return;
   }
   auto& boundary = *tips.mutable_boundary();
@@ -110,6 +170,7 @@ void HistoryCache::collect_garbage() {
     return !reached.ids.contains(git::ObjectId::from_bytes(id));
   });
   boundary.erase(unreached.begin(), unreached.end());
+  tips.clear_packs();
   history_.write_tips();
   const std::vector<Path> new_paths = history_.copy_objects(std::move(reached.ids), objects);
   for (const PackPointer& pack : old_packs) {
@@ -118,7 +179,10 @@ void HistoryCache::collect_garbage() {
       remove_pack_files(pack->get_path());
     }
   }
-  objects.refresh();
+  std::vector<Bytes> commits;
+  std::ranges::transform(tips.tips(), std::back_inserter(commits), &Tip::commit);
+  record_new_packs(commits);
+  history_.write_tips();
   view_.refresh();
 }
 

@@ -26,11 +26,15 @@ class HistoryCache {
   // Removes the tips of refs other than `refs` that were last listed before `min_unix_time`.
   // Returns whether there were any.
   bool remove_unlisted_tips(std::span<const wire::Ref> refs, int64_t min_unix_time);
-  // Reads all that the tips reach. It removes the rest if that is most of the objects, and
-  // everything if the history is damaged or incomplete.
+  // Reads all that the tips reach. It removes the rest if that is most of the objects, or if the
+  // list of packs is outdated. It removes a damaged or incomplete history whole.
   void collect_garbage();
 
  private:
+  // Appends the packs that the list lacks to it.
+  void record_new_packs(const std::vector<Bytes>& tips);
+  void merge_newest_packs();
+
   LocalRepository& repository_;
   const std::vector<git::ObjectId> haves_;
   FollowedHistory history_;
