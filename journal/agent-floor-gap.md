@@ -37,6 +37,19 @@ So from 256 KiB on, an uncached file is read and overwritten past the page cache
 That is 18% of the bytes of `full`, and about 3% of an uncached sync, which is within the noise of whole runs: 2.85, 3.13 and 2.57 CPU-seconds before, and 2.84, 2.50 and 2.82 with a threshold of 128 KiB.
 It should gain more on VMs, where the first touch of a page costs 4 CPU-seconds for each gigabyte. **The cost:** such a file is still uncached afterwards, so a build that reads it waits for the disk.
 
+## Direct I/O for large files
+In the first run of `art-4gb` (6.9 GB of files, 5.5 GB received), `write` had 8.3 of 22.5 CPU-seconds, and 5.6 of those cleared fresh pages. The floor overwrites cached pages. Weir cannot, since a large file's hash is known only at its end.
+Its unnamed file is now written with direct I/O, 2 MiB at a time, on the loop device:
+
+| | CPU-s | Of those, the kernel's | Wall, s | Resident MB | Written MB |
+|---|---|---|---|---|---|
+| Through the page cache; the second run with a profiler | 20.3, 22.7 | 12.0, 14.3 | 17.0, 22.3 | 226 | 7,422 |
+| **Direct** | 14.8 | 5.7 | 13.1 | 235 | 7,417 |
+| The floor | 8.6 | 2.6 | 7.8 | 17 | 6,991 |
+
+**The costs:** a build that reads such a file, and the next sync that copies chunks from it, read the disk. One write is in flight for each file, so a disk with 1 ms of latency and 1 GB/s would take a lone file at about 670 MB/s (estimated).
+With `--no-flush`, which is for slow disks, no write bypasses the cache.
+
 ## Tried, and not kept
 | Option | Measured | Why not |
 |---|---|---|

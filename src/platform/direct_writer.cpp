@@ -21,8 +21,12 @@ void DirectWriter::write(ByteView data) {
 }
 
 void DirectWriter::flush() {
+  constexpr size_t kMaxSectorBytes = 64 * kKibibyte;
+  const ByteView rest(buffer_->bytes.data(), std::exchange(buffered_size_, 0));
+  const size_t direct_size = rest.size() / kMaxSectorBytes * kMaxSectorBytes;
+  file_.write(rest.substr(0, direct_size));
   try_set_direct_io(file_, false);
-  file_.write({buffer_->bytes.data(), std::exchange(buffered_size_, 0)});
+  file_.write(rest.substr(direct_size));
 }
 
 }  // namespace weir

@@ -21,7 +21,7 @@ class DirectWriter final : public Sink {
   // Direct I/O needs multiples of the device's sector size, in memory and in the file. Windows
   // allows no greater alignment.
   struct alignas(8 * kKibibyte) Buffer {
-    std::array<char, kMebibyte> bytes;
+    std::array<char, 2 * kMebibyte> bytes;
   };
 
   File& file_;

@@ -40,6 +40,7 @@ class ReflinkStream final : public BlobStream {
   }
 
   void commit() override {
+    stream_->flush();
     stored_.add_reflink(id_, file_);
     stream_->commit();
   }

@@ -10,7 +10,10 @@ namespace weir::client {
 
 // Returns a stream into a new file on the file system of `directory`, with the permissions `mode`.
 // Its commit() stores the file in `result`. Returns null if no such file can be made.
+// `bypasses_cache` saves a third of a download's CPU time, but makes each write wait for the disk
+// (journal/agent-floor-gap.md).
 std::unique_ptr<BlobStream> open_unnamed_file(const Path& directory, Permissions mode,
-                                              std::shared_ptr<const File>& result);
+                                              std::shared_ptr<const File>& result,
+                                              bool bypasses_cache = false);
 
 }  // namespace weir::client

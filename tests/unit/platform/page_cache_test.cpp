@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "platform/direct_writer.h"
 #include "platform/random.h"
 
 namespace weir {
@@ -45,6 +46,17 @@ TEST_F(DirectIoTest, WriteReturnsThePartialLastPageAndReplacesCachedPages) {
 TEST_F(DirectIoTest, FailedWriteReturnsAllBytes) {
   const File read_only_file = File::open(path_, OpenMode::read);
   EXPECT_EQ(write_pages_directly(read_only_file, 0, content_, buffer_).size(), content_.size());
+}
+
+TEST_F(DirectIoTest, WriterKeepsAnUnalignedEndAndRestoresOrdinaryIo) {
+  File file = File::open(path_, OpenMode::overwrite);
+  DirectWriter writer(file);
+  writer.write(ByteView(content_).substr(0, 1));
+  writer.write(ByteView(content_).substr(1));
+  writer.flush();
+  writer.flush();
+  file.write("end");
+  EXPECT_TRUE(read_file(path_) == content_ + "end");
 }
 
 }  // namespace

@@ -37,9 +37,10 @@ std::optional<File> open_regular_file(const Directory& root, std::string_view pa
 std::optional<ByteView> ChangeConsumer::read_base(size_t index, const git::ObjectId& base_id,
                                                   Bytes& buffer) {
   const std::optional<IndexRecord>& record = get_change(index).old_record;
-  const std::optional<File> file = record && record->get_id() == base_id
-                                       ? root_.try_open_for_reading(record->get_path().data())
-                                       : std::nullopt;
+  const std::optional<File> file =
+      record && record->get_id() == base_id
+          ? target_.root.try_open_for_reading(record->get_path().data())
+          : std::nullopt;
   if (!file) {
     return std::nullopt;
   }
@@ -59,7 +60,7 @@ void ChangeConsumer::prefetch_bases(std::span<const size_t> indexes) {
   const auto open_base = [this](size_t index) {
     const std::optional<IndexRecord>& record = get_change(index).old_record;
     return record && record->get_stat().size <= kMaxRewrittenBytes
-               ? root_.try_open_for_reading(record->get_path().data())
+               ? target_.root.try_open_for_reading(record->get_path().data())
                : std::nullopt;
   };
   const auto is_uncached = [&](size_t index) {
@@ -78,21 +79,23 @@ void ChangeConsumer::prefetch_bases(std::span<const size_t> indexes) {
 }
 
 std::optional<File> ChangeConsumer::open_base_file(size_t index) {
-  return open_regular_file(root_, get_change(index).get_path());
+  return open_regular_file(target_.root, get_change(index).get_path());
 }
 
 bool ChangeConsumer::trusts_base_file(size_t index) {
   const FileChange& change = get_change(index);
   const std::optional<FileStatus> status =
-      change.old_record ? root_.get_status_below(change.get_path()) : std::nullopt;
+      change.old_record ? target_.root.get_status_below(change.get_path()) : std::nullopt;
   return status && change.old_record->matches(*status);
 }
 
 std::unique_ptr<BlobStream> ChangeConsumer::open_stream(size_t index, uint64_t /*size*/) {
   FileChange& change = get_change(index);
   return unnamed_file_count_++ < kMaxUnnamedFileCount
-             ? open_unnamed_file(work_tree_ / find_existing_parent(root_, change.get_path()),
-                                 change.get_new_permissions(), change.new_file)
+             ? open_unnamed_file(
+                   target_.work_tree / find_existing_parent(target_.root, change.get_path()),
+                   change.get_new_permissions(), change.new_file,
+                   target_.flush_mode != FlushMode::defer)
              : nullptr;
 }
 
@@ -110,10 +113,9 @@ void KeepingConsumer::consume_delta(size_t index, ByteView content, ByteView del
   change.blob_checksum = compute_checksum(content);
 }
 
-WritingConsumer::WritingConsumer(const Path& work_tree, const Directory& root,
-                                 std::span<FileChange* const> changes, bool stores_blobs)
-    : ChangeConsumer(work_tree, root, changes, !stores_blobs),
-      next_with_same_blob_(changes.size()) {
+WritingConsumer::WritingConsumer(const ConsumerTarget& target, std::span<FileChange* const> changes,
+                                 bool stores_blobs)
+    : ChangeConsumer(target, changes, !stores_blobs), next_with_same_blob_(changes.size()) {
   absl::flat_hash_map<git::ObjectId, uint32_t> last_indexes;
   last_indexes.reserve(changes.size());
   for (uint32_t index = 0; index < changes.size(); ++index) {

@@ -11,15 +11,22 @@ namespace weir::client {
 // Opens the file at `path` if it is regular and readable, as a source of a large blob's chunks.
 std::optional<File> open_regular_file(const Directory& root, std::string_view path);
 
+// The working tree that a consumer reads and writes.
+struct ConsumerTarget {
+  const Path& work_tree;
+  const Directory& root;
+  FlushMode flush_mode;
+};
+
 // Offers the checked-out files as bases, and receives large blobs into unnamed files. `changes` are
 // in the order of the request. The arguments of each consumer must outlive it.
 class ChangeConsumer : public BlobConsumer {
  public:
   // With `trusts_any_file`, a file is offered although its stat data differs from the index. That
   // is safe if the delta is not stored, since its result is verified.
-  ChangeConsumer(const Path& work_tree, const Directory& root, std::span<FileChange* const> changes,
+  ChangeConsumer(const ConsumerTarget& target, std::span<FileChange* const> changes,
                  bool trusts_any_file)
-      : work_tree_(work_tree), root_(root), changes_(changes), trusts_any_file_(trusts_any_file) {}
+      : target_(target), changes_(changes), trusts_any_file_(trusts_any_file) {}
 
   std::optional<ByteView> read_base(size_t index, const git::ObjectId& base_id,
                                     Bytes& buffer) override;
@@ -32,8 +39,7 @@ class ChangeConsumer : public BlobConsumer {
   FileChange& get_change(size_t index) const { return *changes_[index]; }
 
  private:
-  const Path& work_tree_;
-  const Directory& root_;
+  const ConsumerTarget target_;
   const std::span<FileChange* const> changes_;
   const bool trusts_any_file_;
   std::atomic<size_t> unnamed_file_count_ = 0;
@@ -42,9 +48,9 @@ class ChangeConsumer : public BlobConsumer {
 // Keeps each blob, or its much smaller delta, in memory until the files are written.
 class KeepingConsumer final : public ChangeConsumer {
  public:
-  KeepingConsumer(const Path& work_tree, const Directory& root,
-                  std::span<FileChange* const> changes, ContentArena& arena)
-      : ChangeConsumer(work_tree, root, changes, false), arena_(arena) {}
+  KeepingConsumer(const ConsumerTarget& target, std::span<FileChange* const> changes,
+                  ContentArena& arena)
+      : ChangeConsumer(target, changes, false), arena_(arena) {}
 
   void consume(size_t index, ByteView content) override;
   void consume_delta(size_t index, ByteView content, ByteView delta) override;
@@ -56,8 +62,8 @@ class KeepingConsumer final : public ChangeConsumer {
 // Writes each blob to all of its paths at once.
 class WritingConsumer final : public ChangeConsumer {
  public:
-  WritingConsumer(const Path& work_tree, const Directory& root,
-                  std::span<FileChange* const> changes, bool stores_blobs);
+  WritingConsumer(const ConsumerTarget& target, std::span<FileChange* const> changes,
+                  bool stores_blobs);
 
   // Makes has_base() go by the disk state of the changes, and no longer by the index.
   void mark_inspected() { is_inspected_ = true; }

@@ -101,7 +101,7 @@ class Checkout {
                  {.target_tree = target_tree,
                   .is_submodule = is_submodule_,
                   .trusts_stat_data = flush_mode != FlushMode::repair}),
-        blobs_(repository, fetcher, tree_.root, options_, old_cone) {}
+        blobs_(repository, fetcher, tree_.root, options_, old_cone, flush_mode) {}
 
   CheckoutResult run(ByteView sparse_settings, const CheckoutOptions& options) {
     cleans_ = options.clean_mode != CleanMode::none;

@@ -116,10 +116,10 @@ bool lacks_final_file(const FileChange& change) {
 
 CheckoutBlobs::CheckoutBlobs(LocalRepository& repository, ObjectFetcher& fetcher,
                              const Directory& root, const PlanOptions& options,
-                             const git::SparseProfile& old_cone)
+                             const git::SparseProfile& old_cone, FlushMode flush_mode)
     : repository_(repository),
       fetcher_(fetcher),
-      root_(root),
+      target_{repository.get_directory().work_tree, root, flush_mode},
       description_(describe_checkout(options, old_cone)),
       head_commit_(options.head_commit),
       target_commit_(options.target_commit),
@@ -144,7 +144,7 @@ void CheckoutBlobs::stream_files(std::span<FileChange> changes, FileWriter& writ
   if (!absent.empty()) {
     BlobRequest request = create_request(repository_.get_objects(), changes, absent);
     add_checkout(request);
-    WritingConsumer consumer(repository_.get_directory().work_tree, root_, absent, stores_blobs);
+    WritingConsumer consumer(target_, absent, stores_blobs);
     consumer.set_writer(writer);
     if (!stores_blobs) {
       retain_pieces();
@@ -176,7 +176,7 @@ void CheckoutBlobs::stage_files(std::span<FileChange> changes) {
   retain_pieces();
   staging_ = std::make_unique<Staging>();
   staging_->changes = std::move(absent);
-  staging_->consumer.emplace(repository_.get_directory().work_tree, root_, staging_->changes,
+  staging_->consumer.emplace(target_, staging_->changes,
                              /*stores_blobs=*/false);
   run_with_base_prefetch(staging_->changes, *staging_->consumer, [&] {
     staging_->fetch = fetcher_.stage_blobs(std::move(request), *staging_->consumer);
@@ -299,7 +299,7 @@ void CheckoutBlobs::fetch_and_keep(std::span<FileChange> changes, ChangeFilter i
       2 * static_cast<size_t>(std::ranges::count_if(
               absent, [](const FileChange* change) { return has_old_blob(*change); })) >
       absent.size();
-  KeepingConsumer consumer(repository_.get_directory().work_tree, root_, absent, arena_);
+  KeepingConsumer consumer(target_, absent, arena_);
   const BlobFetchResult result = fetcher_.fetch_blobs(request, consumer);
   throw_if_changes_missing(result.missing, request, absent);
   fetched_count_ += result.blob_count;

@@ -16,7 +16,8 @@ class CheckoutBlobs {
   // `options` are those of the plan, and `old_cone` is what is checked out now. `root` and the
   // first two arguments must outlive this object.
   CheckoutBlobs(LocalRepository& repository, ObjectFetcher& fetcher, const Directory& root,
-                const PlanOptions& options, const git::SparseProfile& old_cone);
+                const PlanOptions& options, const git::SparseProfile& old_cone,
+                FlushMode flush_mode);
 
   // Stores those of the unfinished changes. What fits in memory is also kept in the changes, for as
   // long as this object lives.
@@ -65,7 +66,7 @@ class CheckoutBlobs {
 
   LocalRepository& repository_;
   ObjectFetcher& fetcher_;
-  const Directory& root_;
+  const ConsumerTarget target_;
   const wire::CheckoutRequest description_;
   const std::optional<git::ObjectId> head_commit_;
   const std::optional<git::ObjectId> target_commit_;

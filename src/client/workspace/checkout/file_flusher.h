@@ -32,6 +32,9 @@ class FileFlusher {
   // it waits only for the removals, since a repair would take such a file for an untracked one.
   void flush();
 
+  // Whether the checkout is not to wait for the disk.
+  bool is_deferred() const { return is_deferred_; }
+
  private:
   void write_back();
   bool has_foreign_dirty_data() const;

@@ -302,7 +302,7 @@ void FileWriter::rewrite_file(const File& file, FileChange& change, const OldCon
   const ByteView content = converted ? ByteView(*converted) : blob;
   const auto [begin, end] = find_changed_range(old_content.bytes, content);
   ByteView unwritten = content.substr(begin, end - begin);
-  if (old_content.bypasses_cache) {
+  if (old_content.bypasses_cache && !flusher_.is_deferred()) {
     unwritten = write_pages_directly(file, begin, unwritten, thread_states_.local().direct_buffer);
   }
   // Recovery recognises an empty file as unfinished without the blob, which may expire.
