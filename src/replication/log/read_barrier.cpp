@@ -32,7 +32,7 @@ StatePtr ReadBarrier::read_current_state(Deadline deadline) {
     // The caller waits for the round in progress, and then for its own.
     deadline = round_latency_.extend_deadline(deadline, /*call_count=*/2);
   }
-  Sequence head_sequence = wait_for_head(deadline);
+  Sequence head_sequence = wait_for_head(failed_rounds_.limit_deadline(Clock::now(), deadline));
   const auto get_step_deadline = [&] {
     return std::min(deadline, get_deadline_after(kHeadRereadInterval));
   };
@@ -136,6 +136,7 @@ bool ReadBarrier::run_round(uint64_t round, absl::FunctionRef<LogPosition()> rea
       completed_round_ = round;
       head_sequence_ = head.sequence;
       last_error_.clear();
+      failed_rounds_.record_success();
     }
     lock.unlock();
     round_completed_.notify_all();
@@ -144,6 +145,7 @@ bool ReadBarrier::run_round(uint64_t round, absl::FunctionRef<LogPosition()> rea
     const std::scoped_lock lock(mutex_);
     if (round > completed_round_) {
       last_error_ = error.what();
+      failed_rounds_.record_failure(Clock::now());
     }
     return false;
   }

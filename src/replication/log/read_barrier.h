@@ -4,6 +4,7 @@
 
 #include "replication/log/applied_state.h"
 #include "replication/log/log.h"
+#include "replication/log/outage_tracker.h"
 #include "replication/log/recent_latency.h"
 
 namespace weir::replication {
@@ -20,7 +21,8 @@ class ReadBarrier {
   ReadBarrier(Log& log, const AppliedState& applied_state, Milliseconds attempt_timeout);
 
   // Throws unavailable at `deadline` and after stop(). While rounds succeed slowly, a `deadline`
-  // that is a second or more away is extended to leave time for them.
+  // that is a second or more away is extended to leave time for them. Once every round has failed
+  // for long, it is shortened instead (OutageTracker::limit_deadline()).
   StatePtr read_current_state(Deadline deadline);
 
   // The first half of read_current_state(): returns the sequence that it would wait for.
@@ -44,6 +46,7 @@ class ReadBarrier {
   AttemptTimeout attempt_timeout_;  // Used by `thread_` only.
   const Milliseconds hedge_delay_;
   RecentLatency round_latency_;
+  OutageTracker failed_rounds_;
   std::atomic<Clock::time_point> last_success_time_;
 
   std::mutex mutex_;

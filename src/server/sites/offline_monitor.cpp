@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "replication/log/outage_tracker.h"
 #include "util/text.h"
 
 namespace weir::server {
@@ -101,14 +102,15 @@ void OfflineMonitor::check_quorum(const std::stop_token& stop_token) {
 }
 
 bool OfflineMonitor::is_quorum_lost(const proto::Site& site) {
-  const Deadline deadline = get_deadline_after(kBarrierTimeout);
+  const Deadline earliest_timeout =
+      get_deadline_after(replication::OutageTracker::kLongOutageTimeout);
   Contact contact;
   contact.record.set_own_unix_time(get_unix_time());
   try {
     contact.record.set_sequence(replica_.probe_quorum(kBarrierTimeout)->get_position().sequence);
   } catch (const Error&) {
     // A node that is stopping, or that a recovery has replaced, fails early for another reason.
-    return Clock::now() >= deadline;
+    return Clock::now() >= earliest_timeout;
   }
   contact.record.set_cluster_unix_time(replica_.get_unix_time());
   {

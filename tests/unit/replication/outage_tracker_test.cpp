@@ -29,6 +29,23 @@ TEST(OutageTracker, GrowsTheHintWithJitterUpToItsLimit) {
   EXPECT_THAT(list_hints(tracker, 500s), ElementsAre(5, 6, 7, 8, 9, 10));
 }
 
+TEST(OutageTracker, ShortensADeadlineOnlyDuringALongOutage) {
+  OutageTracker tracker;
+  const auto get_timeout = [&](Clock::duration time, Clock::duration timeout) {
+    const Clock::time_point now(time);
+    return tracker.limit_deadline(now, now + timeout) - now;
+  };
+  tracker.record_failure(Clock::time_point(0s));
+  tracker.record_failure(Clock::time_point(29s));
+  EXPECT_EQ(get_timeout(40s, 10s), 10s);
+  tracker.record_failure(Clock::time_point(41s));
+  EXPECT_EQ(get_timeout(42s, 10s), 2s);
+  EXPECT_EQ(get_timeout(42s, 1s), 1s);
+  EXPECT_EQ(get_timeout(102s, 10s), 10s);
+  tracker.record_success();
+  EXPECT_EQ(get_timeout(43s, 10s), 10s);
+}
+
 TEST(OutageTracker, BeginsAgainAfterASuccessOrALongPause) {
   OutageTracker tracker;
   tracker.record_failure(Clock::time_point(0s));
