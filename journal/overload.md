@@ -51,3 +51,14 @@ a 5 GB blob. Interim `1xx` responses would need no client change, but we expecte
 final response, and did not try it. Polling a job id needs state that survives a failover. We chose an envelope that the client asks for:
 after 0.75 s of silence the server starts a 200 response, and the real status and header follow inside it. The client keeps its own
 timeout, since keepalives come from a timer and prove no progress. The same timer replaced the thread that each push started.
+
+## A long outage of the quorum
+A node in no site held each request for 10 s, however long the quorum had been gone.
+
+| Option | Verdict |
+|---|---|
+| Every node goes [offline](offices.md#offline) after 5 s | No. `weir` would then fail after 10 s in place of waiting out the outage, and Git would fail during a slow election |
+| Shorten the wait after 30 s of failed barriers | No. A node that lags by more than the shorter wait would never succeed again |
+| **Shorten the wait for the head to 2 s, after 30 s of failed rounds** | Chosen. Any round that succeeds ends it, and a node that is catching up keeps its 10 s |
+
+With two of three voters paused, `git ls-remote` failed after 10 s on the third and on an edge at first, and after 2.0 s from 43 s on. The first command after they had resumed succeeded.
