@@ -24,7 +24,10 @@ A job ran `chmod 0` on a file of 8 MiB or more that the next commit changes. The
 `test_forced_sync_replaces_a_large_file_that_cannot_be_read`.
 
 The same kind came up for a file that stays, and whose permissions a forced sync leaves alone: a `lockable` one, or one with another hard link. A file that the comparison cannot read is now replaced.
-`test_forced_sync_replaces_unreadable_files_whose_permissions_it_keeps`. The checker found neither while its agents ran as root.
+`test_forced_sync_replaces_unreadable_files_whose_permissions_it_keeps`.
+
+And for a read-only or closed directory of a job in which the new commit has a file, since only the directories of the old index were reset. Those of new paths now are too, and so is a closed directory
+outside the profile that the plan must enter. `test_forced_sync_enters_the_directories_that_a_job_has_closed`. None of the three can show while agents run as root.
 
 ### A paused sync overwrote the saves to 195 files
 

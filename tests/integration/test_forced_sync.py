@@ -453,6 +453,20 @@ def test_forced_sync_replaces_unreadable_files_whose_permissions_it_keeps(origin
     run_without_capabilities(workspace, "verify", "--clean")
 
 
+@pytest.mark.parametrize("mode", [0o555, 0])
+def test_forced_sync_enters_the_directories_that_a_job_has_closed(origin, mode):
+    origin.commit({"src/file": "1", "art/deep/file": "art"})
+    agent = origin.clone("--agent", "--sparse-file", origin.write_sparse_file("src"))
+    commit = origin.commit({"src/generated/deep/file": "2"})
+    for directory in ("src/generated", "art"):
+        (agent.path / directory / "deep").mkdir(parents=True)
+        (agent.path / directory / "deep/file").write_text("a job's output")
+        (agent.path / directory / "deep").chmod(mode)
+        (agent.path / directory).chmod(mode)
+    run_without_capabilities(agent, "sync", "--force", "--clean", commit)
+    origin.check_workspace(agent, commit, ["src"])
+
+
 def test_reflog_does_not_call_a_forced_reset_a_fast_forward(origin):
     commit = origin.commit({"file": "1"})
     workspace = origin.clone()

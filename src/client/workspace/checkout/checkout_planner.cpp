@@ -46,6 +46,9 @@ void CheckoutPlanner::create_plan() {
   if (std::exchange(has_uncompared_files_, false) && compare_files(/*resets_permissions=*/true)) {
     plan_with_all_trees();
   }
+  if (intent_.is_forced) {
+    reset_directory_permissions(tree_, plan_.changes);
+  }
   resolve_name_conflicts(plan_);
   fetcher_.get_progress().finish_phase("plan");
 }
@@ -71,8 +74,9 @@ PlanOptions CheckoutPlanner::create_options() const {
       .head_commit = intent_.old_head.commit,
       .target_commit = intent_.new_head.commit};
   if (!options.is_sparse || options.is_forced || !expects_files_outside_cone(config)) {
-    options.is_present = [&root = tree_.root](std::string_view path) {
-      return root.get_status_below(path).has_value();
+    options.is_present = [&root = tree_.root,
+                          is_forced = options.is_forced](std::string_view path) {
+      return is_forced ? try_make_accessible(root, path) : root.get_status_below(path).has_value();
     };
     options.is_directory = [&root = tree_.root](std::string_view path) {
       const std::optional<FileStatus> status = root.get_status_below(path);

@@ -97,6 +97,25 @@ std::vector<bool> select_kept_files(const EncodedIndex& index,
   return is_kept;
 }
 
+// `prefixes` are a result of list_ancestors().
+void reset_permissions_of_ancestors(const WorkingDirectory& tree,
+                                    const std::vector<std::string_view>& prefixes) {
+  if (!tree.trusts_executable_bit) {
+    return;
+  }
+  std::optional<Directory> parent;
+  for (const std::string_view prefix : std::views::reverse(prefixes) | std::views::drop(1)) {
+    if (!parent || parent->get_prefix() != get_parent_prefix(prefix)) {
+      parent = tree.root.open_below(get_parent_prefix(prefix));
+    }
+    const std::string name(get_base_name(prefix));
+    const auto status = parent ? parent->get_status(name.c_str()) : std::nullopt;
+    if (status && status->is_directory()) {
+      parent->reset_permissions(name.c_str(), *status, kExecutablePermissions);
+    }
+  }
+}
+
 }  // namespace
 
 DirtyCheckResult mark_dirty_records(const GitDirectory& git_directory, const WorkingDirectory& tree,
@@ -201,22 +220,28 @@ std::optional<std::string> find_unfiltered_file(const WorkingDirectory& tree,
 }
 
 void reset_directory_permissions(const WorkingDirectory& tree, EncodedIndex& index) {
-  if (!tree.trusts_executable_bit) {
-    return;
+  reset_permissions_of_ancestors(
+      tree, list_ancestors(std::span(index.records), std::not_fn(&IndexRecord::skips_worktree)));
+}
+
+void reset_directory_permissions(const WorkingDirectory& tree,
+                                 std::span<const FileChange> changes) {
+  const auto was_not_checked_out = [](const FileChange& change) {
+    return !change.old_record || change.old_record->skips_worktree();
+  };
+  reset_permissions_of_ancestors(tree, list_ancestors(changes, was_not_checked_out));
+}
+
+bool try_make_accessible(const Directory& root, std::string_view path) {
+  constexpr Permissions kOwnerAccessPermissions = 0500;
+  const std::optional<Directory> parent = root.open_below(get_parent_prefix(path));
+  const std::string name(get_base_name(path));
+  const auto status = parent ? parent->get_status(name.c_str()) : std::nullopt;
+  if (status && status->is_directory() &&
+      (status->permissions & kOwnerAccessPermissions) != kOwnerAccessPermissions) {
+    parent->reset_permissions(name.c_str(), *status, kExecutablePermissions);
   }
-  const std::vector<std::string_view> prefixes =
-      list_ancestors(std::span(index.records), std::not_fn(&IndexRecord::skips_worktree));
-  std::optional<Directory> parent;
-  for (const std::string_view prefix : std::views::reverse(prefixes) | std::views::drop(1)) {
-    if (!parent || parent->get_prefix() != get_parent_prefix(prefix)) {
-      parent = tree.root.open_below(get_parent_prefix(prefix));
-    }
-    const std::string name(get_base_name(prefix));
-    const auto status = parent ? parent->get_status(name.c_str()) : std::nullopt;
-    if (status && status->is_directory()) {
-      parent->reset_permissions(name.c_str(), *status, kExecutablePermissions);
-    }
-  }
+  return status.has_value();
 }
 
 void reset_tracked_permissions(const WorkingDirectory& tree, EncodedIndex& index) {

@@ -38,7 +38,13 @@ std::optional<std::string> find_unfiltered_file(const WorkingDirectory& tree,
 // Of the directories that hold tracked files. The root keeps its mode, which may be what protects
 // the workspace.
 void reset_directory_permissions(const WorkingDirectory& tree, EncodedIndex& index);
-// Of those directories and the tracked files.
+// Of the directories of those `changes` that have no checked-out file, which a job may have
+// created.
+void reset_directory_permissions(const WorkingDirectory& tree, std::span<const FileChange> changes);
+// Resets the permissions of `path` if it is a directory that its owner cannot list or enter.
+// Returns false if `path` is absent.
+bool try_make_accessible(const Directory& root, std::string_view path);
+// Of the tracked files and their directories.
 void reset_tracked_permissions(const WorkingDirectory& tree, EncodedIndex& index);
 
 }  // namespace weir::client
