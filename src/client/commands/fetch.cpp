@@ -11,8 +11,10 @@
 #include "client/workspace/history/fetch_plan.h"
 #include "client/workspace/history/special_refs.h"
 #include "client/workspace/history/tracking.h"
+#include "client/workspace/history/unstorable_refs.h"
 #include "git/object_walk.h"
 #include "util/algorithm.h"
+#include "util/suggestion.h"
 #include "util/text.h"
 
 namespace weir::client {
@@ -44,6 +46,7 @@ class FetchAttempt {
 
   void fetch_objects(const wire::RefList& listing, int64_t listing_time) {
     plan_ = plan_fetch(rules_, listing, local_ids_);
+    skip_unstorable_refs(listing);
     compare_refs();
     check_branches_unused();
     list_named_refs(listing);
@@ -96,6 +99,20 @@ class FetchAttempt {
   }
 
  private:
+  void skip_unstorable_refs(const wire::RefList& listing) {
+    const std::vector<std::string> problems =
+        clear_unstorable_refs(plan_, refs_, listing.head_target);
+    if (problems.empty()) {
+      return;
+    }
+    const std::string message =
+        "Windows cannot store these refs; rename them on another system:" + format_list(problems);
+    if (scope_.ref_names) {
+      throw Error(ErrorCode::invalid_input, "{}", message);
+    }
+    fetcher_.get_progress().warn(message);
+  }
+
   void update_refs(std::string_view reflog_message) const {
     const git::ObjectId zero_id(repository_.get_algorithm());
     std::vector<LocalRefUpdate> updates;

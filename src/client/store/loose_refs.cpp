@@ -1,7 +1,12 @@
 #include "client/store/loose_refs.h"
 
+#include <absl/container/flat_hash_map.h>
+
+#include "client/store/packed_refs.h"
 #include "client/store/staged_file.h"
 #include "git/ref_name.h"
+#include "platform/capabilities.h"
+#include "platform/file_names.h"
 #include "platform/file_system.h"
 #include "platform/links.h"
 #include "util/error.h"
@@ -27,6 +32,24 @@ void collect_names(const Path& common_dir, const std::string& parent, std::strin
       names.insert(name);
     }
   }
+}
+
+// The file of refs/heads/feature/b is in refs/heads/Feature if that directory existed first.
+void apply_packed_spelling(const GitDirectory& directory, std::string_view prefix,
+                           std::set<std::string, std::less<>>& names) {
+  const PackedRefs packed(directory);
+  absl::flat_hash_map<std::string, std::string> unpacked_names;  // By folded name.
+  for (const std::string& name : names) {
+    if (!packed.find(name)) {
+      unpacked_names.emplace(fold_path_case(name), name);
+    }
+  }
+  packed.for_each(prefix, [&](std::string_view name, const git::ObjectId& /*id*/) {
+    if (const auto entry = unpacked_names.extract(fold_path_case(name))) {
+      names.erase(entry.mapped());
+      names.emplace(name);
+    }
+  });
 }
 
 void remove_empty_directories(const Path& path) {
@@ -86,6 +109,9 @@ std::set<std::string, std::less<>> list_loose_refs(const GitDirectory& directory
                                                    std::string_view prefix) {
   std::set<std::string, std::less<>> names;
   collect_names(directory.common_dir, "refs/", prefix, names);
+  if (!get_system_capabilities().accepts_all_names) {
+    apply_packed_spelling(directory, prefix, names);
+  }
   return names;
 }
 

@@ -26,7 +26,8 @@ Path get_reflog_path(const GitDirectory& directory, std::string_view name);
 // Throws corruption for a malformed file.
 std::optional<LooseRef> read_loose_ref(const GitDirectory& directory, std::string_view name);
 
-// The names that start with `prefix`, without the per-worktree refs of a linked worktree.
+// The names that start with `prefix`, without the per-worktree refs of a linked worktree. Where
+// the file system ignores case, a name has the case of the packed ref that its file hides.
 std::set<std::string, std::less<>> list_loose_refs(const GitDirectory& directory,
                                                    std::string_view prefix);
 
