@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/store/local_repository.h"
+#include "client/workspace/index/index_spelling.h"
 
 namespace weir::cli {
 
@@ -10,6 +11,7 @@ inline std::vector<std::string> resolve_paths(const client::LocalRepository& rep
   for (std::string& path : paths) {
     path = repository.get_relative_path(get_current_directory() / path);
   }
+  client::apply_index_spelling(repository, paths);
   return paths;
 }
 

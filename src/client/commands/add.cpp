@@ -7,6 +7,7 @@
 
 #include "client/commands/large_file_staging.h"
 #include "client/store/git_command.h"
+#include "client/workspace/index/index_spelling.h"
 #include "util/algorithm.h"
 #include "util/text.h"
 
@@ -32,7 +33,8 @@ GitResult run_git_add(const AddOptions& options, GitCommand command) {
 
 // Returns the paths that `git add` would read. With these options it reads none, and its output has
 // a line "add 'PATH'" or "remove 'PATH'" for each path, with no quoting.
-std::vector<std::string> list_candidates(const AddOptions& options) {
+std::vector<std::string> list_candidates(const LocalRepository& repository,
+                                         const AddOptions& options) {
   const GitResult result = run_git_add(
       options,
       {.arguments = {"add", "--dry-run", "--intent-to-add"}, .added_environment = {"LC_ALL=C"}});
@@ -47,6 +49,7 @@ std::vector<std::string> list_candidates(const AddOptions& options) {
       paths.emplace_back(line.substr(kPrefix.size()));
     }
   }
+  apply_index_spelling(repository, paths);
   sort_and_deduplicate(paths);
   return paths;
 }
@@ -57,7 +60,7 @@ std::vector<AddedFile> add_paths(LocalRepository& repository, const AddOptions& 
                                  Progress& progress) {
   const auto old_index =
       EncodedIndex::read(repository.get_index_path(), repository.get_algorithm());
-  const std::vector<std::string> paths = list_candidates(options);
+  const std::vector<std::string> paths = list_candidates(repository, options);
   if (IndexEdits edits = store_large_files(repository, old_index, paths, progress);
       !edits.empty()) {
     edit_index(repository, [&](const EncodedIndex& index) {

@@ -1,8 +1,11 @@
 #include "client/commands/editing/path_selection.h"
 
+#include <ranges>
+
 #include "client/store/paths.h"
 #include "git/object_walk.h"
 #include "platform/directory.h"
+#include "platform/file_names.h"
 #include "util/algorithm.h"
 
 namespace weir::client {
@@ -36,19 +39,21 @@ PathSelection::PathSelection(LocalRepository& repository, ObjectFetcher& fetcher
     if (has_wildcard(pattern) && absent_patterns_.contains(pattern)) {
       globs_.emplace_back(fetcher, pattern);
     } else {
-      literals_.insert(pattern);
+      literals_.emplace(fold_path_case(pattern), pattern);
     }
   }
 }
 
 bool PathSelection::contains(std::string_view path) const {
-  return std::ranges::any_of(list_enclosing_paths(path),
-                             [&](std::string_view name) { return literals_.contains(name); }) ||
+  return std::ranges::any_of(
+             list_enclosing_paths(path),
+             [&](std::string_view name) { return literals_.contains(fold_path_case(name)); }) ||
          std::ranges::any_of(globs_, [&](const Glob& glob) { return is_match(glob, path); });
 }
 
 std::vector<std::string> PathSelection::list_roots() const {
-  std::vector<std::string> roots(literals_.begin(), literals_.end());
+  std::vector<std::string> roots;
+  std::ranges::copy(std::views::values(literals_), std::back_inserter(roots));
   std::ranges::transform(globs_, std::back_inserter(roots), &Glob::get_directory);
   sort_and_deduplicate(roots);
   return roots;
@@ -60,13 +65,13 @@ std::vector<std::string> PathSelection::list_unmatched_patterns(
   std::vector<Glob> globs = globs_;
   for (const std::string& path : paths) {
     for (const std::string_view name : list_enclosing_paths(path)) {
-      literals.erase(std::string(name));
+      literals.erase(fold_path_case(name));
     }
     std::erase_if(globs, [&](const Glob& glob) { return is_match(glob, path); });
   }
   std::vector<std::string> patterns;
   std::ranges::transform(globs, std::back_inserter(patterns), &Glob::get_pattern);
-  patterns.insert(patterns.end(), literals.begin(), literals.end());
+  std::ranges::copy(std::views::values(literals), std::back_inserter(patterns));
   return patterns;
 }
 

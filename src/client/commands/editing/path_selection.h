@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "client/commands/lock_patterns.h"
@@ -24,7 +25,7 @@ class PathSelection {
                             std::string_view consequence) const;
 
  private:
-  std::set<std::string, std::less<>> literals_;
+  std::map<std::string, std::string> literals_;  // By their fold_path_case().
   std::vector<Glob> globs_;
   std::set<std::string> absent_patterns_;
 };

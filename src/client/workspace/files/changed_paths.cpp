@@ -5,6 +5,8 @@
 #include <numeric>
 
 #include "client/store/git_command.h"
+#include "client/workspace/index/index_spelling.h"
+#include "platform/capabilities.h"
 #include "util/algorithm.h"
 
 namespace weir::client {
@@ -12,18 +14,26 @@ namespace {
 
 // Windows limits a command line to 32,767 characters.
 constexpr size_t kMaxPathspecBytes = 16 * kKibibyte;
+// The magic, two quotation marks and a space.
+constexpr size_t kPathspecOverheadBytes = 19;
 
 bool fits_command_line(const std::vector<std::string>& paths) {
-  const auto add_size = [](size_t size, const std::string& path) { return size + path.size() + 3; };
+  const auto add_size = [](size_t size, const std::string& path) {
+    return size + path.size() + kPathspecOverheadBytes;
+  };
   return std::accumulate(paths.begin(), paths.end(), size_t{0}, add_size) <= kMaxPathspecBytes;
 }
 
 // An untracked directory that is listed as one path ends with '/'.
 StatusPaths run_status(const LocalRepository& repository, const std::vector<std::string>& pathspecs,
                        bool lists_every_file) {
-  GitCommand command{{"--literal-pathspecs", "status", "--porcelain", "-z", "--no-renames",
-                      "--ignore-submodules=all", lists_every_file ? "-uall" : "-unormal", "--"}};
-  std::ranges::copy(pathspecs, std::back_inserter(command.arguments));
+  const bool ignores_case = !get_system_capabilities().accepts_all_names;
+  GitCommand command{{ignores_case ? "--no-literal-pathspecs" : "--literal-pathspecs", "status",
+                      "--porcelain", "-z", "--no-renames", "--ignore-submodules=all",
+                      lists_every_file ? "-uall" : "-unormal", "--"}};
+  for (const std::string& path : pathspecs) {
+    command.arguments.push_back(ignores_case ? ":(literal,icase)" + path : path);
+  }
   // Only a scan of everything saves what it has learnt, which makes the next one faster. That would
   // run this hook, which may itself run `weir status`.
   if (!pathspecs.empty() || repository.get_hooks().contains("post-index-change")) {
@@ -63,6 +73,7 @@ StatusPaths list_changed_paths(const LocalRepository& repository,
                       std::back_inserter(changes.untracked));
   }
   std::erase_if(changes.untracked, is_directory_path);
+  apply_index_spelling(repository, changes.untracked);
   sort_and_deduplicate(changes.tracked);
   sort_and_deduplicate(changes.staged);
   sort_and_deduplicate(changes.untracked);
