@@ -10,6 +10,8 @@ struct SystemCapabilities {
   bool has_background_processes = false;
   // Whether Directory::sync_file_system() covers more than the directory itself.
   bool can_sync_file_system = false;
+  // Whether is_file_uncached() and start_reading_file() have an effect.
+  bool can_prefetch_files = false;
   // Whether a file can be removed, and a directory above it renamed, whoever has it open.
   bool can_remove_open_files = false;
   // Whether the file system takes every name of a Git tree, and tells all of them apart. Otherwise

@@ -73,6 +73,9 @@ class Directory {
   bool reset_permissions(const char* name, const FileStatus& status, Permissions permissions) const;
   // Never replaces `destination`.
   RenameResult rename_entry(const char* source, const char* destination) const;
+  // The same for `source` that is open as `file`, a result of try_create_file().
+  RenameResult rename_open_file(const File& file, const char* source,
+                                const char* destination) const;
 
   // Removes a file or a link, if it exists.
   void remove_file(const char* name) const;

@@ -59,6 +59,10 @@ File open_directory_reference(const Path& path);
 // Of this process. Returns the cause of a failure.
 std::error_code change_directory(const Path& path);
 
+// Throws invalid_input if the system supports no workspace at `path`, which need not exist. On
+// Windows that is a network share, since the lock of a directory does not reach other machines.
+void check_workspace_location(const Path& path);
+
 // What the machine has yet to write to its disks, or zero if that is unknown.
 uint64_t read_dirty_bytes();
 

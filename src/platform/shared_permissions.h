@@ -18,6 +18,7 @@ class SharedPermissions {
  public:
   SharedPermissions(const Path& directory, const SharingRule& rule);
   SharedPermissions(SharedPermissions&&) = delete;
+  // NOLINTNEXTLINE(performance-trivially-destructible): it is trivial only on Windows.
   ~SharedPermissions();
 };
 

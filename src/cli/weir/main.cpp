@@ -104,6 +104,7 @@ std::string describe_parse_error(const CLI::App& app, const CLI::ParseError& err
 int run(int argument_count, char** arguments) {
   Console console;
   CLI::App app("Weir: a Git client that fetches only the file contents that you need", "weir");
+  app.allow_windows_style_options(false);  // A path may start with '/'.
   try {
     configure(app, console);
     app.parse(list_arguments(argument_count, arguments));

@@ -130,6 +130,7 @@ CloneResult clone(const CloneOptions& options, Progress& progress) {
   if (!destination.has_filename()) {
     destination = destination.parent_path();
   }
+  check_workspace_location(destination);
   // A mount would hide the files of a real checkout.
   const bool is_unfinished = holds_unfinished_clone(destination / ".git", options) &&
                              !(options.is_virtual && fs::exists(destination / ".git/index"));

@@ -5,6 +5,7 @@
 #include "client/store/config_backup.h"
 #include "client/store/lock_file.h"
 #include "client/store/pack_writer.h"
+#include "platform/file_system.h"
 #include "platform/process.h"
 #include "util/retry.h"
 #include "util/text.h"
@@ -22,6 +23,7 @@ constexpr Milliseconds kPollInterval{2};
 WorkspaceLock::WorkspaceLock(LocalRepository& repository, ObjectFetcher& fetcher,
                              LockPurpose purpose)
     : file_(File::open(repository.get_directory().git_dir, OpenMode::directory_lock)) {
+  check_workspace_location(repository.get_directory().git_dir);
   if (!file_.try_lock()) {
     if (is_locked_by_ancestor(file_)) {
       if (purpose == LockPurpose::inspect) {

@@ -236,6 +236,11 @@ RenameResult Directory::rename_entry(const char* source, const char* destination
   return errno == ENOENT ? RenameResult::source_missing : RenameResult::destination_exists;
 }
 
+RenameResult Directory::rename_open_file(const File& /*file*/, const char* source,
+                                         const char* destination) const {
+  return rename_entry(source, destination);
+}
+
 void Directory::remove_file(const char* name) const {
   if (::unlinkat(get_descriptor(), name, 0) != 0 && errno != ENOENT) {
     fail("remove", name);

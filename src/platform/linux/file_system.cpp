@@ -105,6 +105,8 @@ std::error_code change_directory(const Path& path) {
   return error;
 }
 
+void check_workspace_location(const Path& /*path*/) {}
+
 uint64_t read_dirty_bytes() {
   constexpr int kDecimalBase = 10;
   const Bytes text = read_file_if_exists("/proc/meminfo").value_or("");

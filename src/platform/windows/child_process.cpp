@@ -129,10 +129,10 @@ FileDescriptor create_process(const ProcessOptions& options, bool is_detached) {
   const absl::Cleanup delete_list = [&] {
     ::DeleteProcThreadAttributeList(startup.lpAttributeList);
   };
-  check_call(
-      ::UpdateProcThreadAttribute(startup.lpAttributeList, 0, PROC_THREAD_ATTRIBUTE_HANDLE_LIST,
-                                  handles.data(), sizeof(handles), nullptr, nullptr),
-      "run", name);
+  check_call(::UpdateProcThreadAttribute(
+                 startup.lpAttributeList, 0, PROC_THREAD_ATTRIBUTE_HANDLE_LIST,
+                 static_cast<void*>(handles.data()), sizeof(handles), nullptr, nullptr),
+             "run", name);
 
   std::wstring command_line = format_command_line(options.arguments);
   std::wstring environment = format_environment(options);
@@ -147,9 +147,12 @@ FileDescriptor create_process(const ProcessOptions& options, bool is_detached) {
                             flags | added_flags, environment.data(), directory.c_str(),
                             &startup.StartupInfo, &process);
   };
+  // If this process has no console, Windows would open a window for the child. The process of that
+  // console would also outlive the child, in its current directory.
+  const DWORD console_flags = ::GetConsoleOutputCP() == 0 ? DETACHED_PROCESS : 0;
   check_call(is_detached ? try_create(DETACHED_PROCESS | CREATE_BREAKAWAY_FROM_JOB) ||
                                try_create(DETACHED_PROCESS)
-                         : try_create(0),
+                         : try_create(console_flags),
              "run", name);
   ::CloseHandle(process.hThread);
   return adopt_handle(process.hProcess);

@@ -171,7 +171,7 @@ std::optional<File> Directory::open_if_unused(const char* /*name*/) const {
 std::optional<File> Directory::try_create_file(const char* name, Permissions permissions) const {
   check_name(prefix_, name);
   FileDescriptor entry =
-      try_open_child(to_handle(get_descriptor()), name, GENERIC_READ | GENERIC_WRITE,
+      try_open_child(to_handle(get_descriptor()), name, GENERIC_READ | GENERIC_WRITE | DELETE,
                      EntryDisposition::create_file, get_attributes(permissions));
   if (!entry.is_open()) {
     // A directory of that name gives another code.
@@ -212,11 +212,23 @@ bool Directory::reset_permissions(const char* name, const FileStatus& status,
 }
 
 RenameResult Directory::rename_entry(const char* source, const char* destination) const {
+  FileDescriptor entry;
+  if (retry_while_in_use(
+          [&] { return (entry = try_open_below(get_descriptor(), source, DELETE)).is_open(); })) {
+    return rename_open_file(File(std::move(entry), Path()), source, destination);
+  }
+  if (!is_last_error_absence()) {
+    fail("rename", source);
+  }
+  return RenameResult::source_missing;
+}
+
+RenameResult Directory::rename_open_file(const File& file, const char* /*source*/,
+                                         const char* destination) const {
   check_name(prefix_, destination);
   const auto try_rename = [&] {
-    const FileDescriptor entry = try_open_below(get_descriptor(), source, DELETE);
-    return entry.is_open() && try_rename_entry(to_handle(entry.get()), to_handle(get_descriptor()),
-                                               to_utf16(destination), /*replaces=*/false);
+    return try_rename_entry(get_handle(file), to_handle(get_descriptor()), to_utf16(destination),
+                            /*replaces=*/false);
   };
   if (retry_while_in_use(try_rename)) {
     return RenameResult::renamed;

@@ -7,6 +7,7 @@
 
 #include "platform/file_names.h"
 #include "platform/permissions.h"
+#include "platform/random.h"
 
 namespace weir {
 namespace {
@@ -253,6 +254,10 @@ bool try_rename_entry(HANDLE handle, HANDLE parent, std::wstring destination, bo
   }
   ::SetFileAttributesW(extended_path.c_str(), FILE_ATTRIBUTE_NORMAL);
   return try_rename(kRenameInformation, TRUE);
+}
+
+Path make_removed_path(const Path& directory) {
+  return directory / generate_unique_name("tmp_weir_removed_");
 }
 
 bool try_flush_entry(HANDLE handle) {

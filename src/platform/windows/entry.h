@@ -34,6 +34,9 @@ bool try_set_modification_time(HANDLE handle, FileTime time);
 bool try_delete_entry(HANDLE handle);
 // `destination` is a name in `parent`, or without that a result of to_extended_path().
 bool try_rename_entry(HANDLE handle, HANDLE parent, std::wstring destination, bool replaces);
+// An unused path in `directory` for a file whose removal waits for the end of its mappings. If it
+// outlives a crash, it counts as a stale staged file.
+Path make_removed_path(const Path& directory);
 
 // Makes the content of a file or the entries of a directory durable, whatever the handle's rights.
 bool try_flush_entry(HANDLE handle);

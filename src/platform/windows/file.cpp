@@ -260,7 +260,10 @@ void publish_immutable_file(const Path& source, const Path& destination) {
   }
   check_call(::GetLastError() == ERROR_ALREADY_EXISTS, "rename a file to", destination);
   if (!try_move_entry(source, destination)) {
-    try_remove_file(source);
+    // If `source` is mapped, its removal is delayed, and would prevent that of its directory.
+    const Path duplicate_path = make_removed_path(destination.parent_path());
+    try_remove_file(try_publish(source, duplicate_path, /*replaces=*/false) ? duplicate_path
+                                                                            : source);
   }
 }
 

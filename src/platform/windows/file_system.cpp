@@ -1,7 +1,6 @@
 #include "platform/file_system.h"
 
 #include "platform/directory.h"
-#include "platform/random.h"
 #include "platform/windows/entry.h"
 
 namespace weir {
@@ -20,11 +19,11 @@ bool try_remove_entry(const Path& path, bool is_directory) {
 }
 
 // A mapped file refuses a removal, but it can be renamed, and opened for a removal at the end of
-// its use. If its new name outlives a crash, it counts as a stale staged file.
+// its use.
 bool try_remove_mapped_file(const Path& path) {
   const FileDescriptor entry = try_open_entry(path, DELETE | FILE_WRITE_ATTRIBUTES);
   const HANDLE handle = to_handle(entry.get());
-  const Path new_path = path.parent_path() / generate_unique_name("tmp_weir_removed_");
+  const Path new_path = make_removed_path(path.parent_path());
   if (!entry.is_open() || !try_set_read_only(handle, false) ||
       !try_rename_entry(handle, nullptr, to_extended_path(new_path), /*replaces=*/false)) {
     return false;
@@ -133,6 +132,18 @@ std::error_code change_directory(const Path& path) {
   std::error_code error;
   std::filesystem::current_path(path, error);
   return error;
+}
+
+void check_workspace_location(const Path& path) {
+  // This resolves a mapped drive and a link to the form //SERVER/SHARE.
+  const std::string resolved_path = weakly_canonical(path).string();
+  const std::string drive = resolved_path.substr(0, 2);
+  if (drive == "//" || ::GetDriveTypeA((drive + '\\').c_str()) == DRIVE_REMOTE) {
+    throw Error(ErrorCode::invalid_input,
+                "{} is on a network share, and workspaces there are not available on Windows; use "
+                "a local drive",
+                quote_text(path.string()));
+  }
 }
 
 uint64_t read_dirty_bytes() {

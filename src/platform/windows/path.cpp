@@ -63,7 +63,7 @@ Path weakly_canonical(const Path& path) {
 }
 
 Path weakly_canonical(const Path& path, std::error_code& error) {
-  const Path full_path = std::filesystem::absolute(path, error);
+  Path full_path = std::filesystem::absolute(path, error);
   for (Path existing = full_path; !error; existing = existing.parent_path()) {
     if (const Path resolved = try_resolve(existing); !resolved.empty()) {
       const std::string rest = full_path.string().substr(existing.string().size());

@@ -71,6 +71,8 @@ void initialize_process() {
   for (FILE* stream : {stdin, stdout, stderr}) {
     ::_setmode(::_fileno(stream), _O_BINARY);
   }
+  // The C runtime buffers it unless it is a console, and the terminal of Git Bash is a pipe.
+  std::setvbuf(stderr, nullptr, _IONBF, 0);
   set_home_directory();
   prepare_console();
 }

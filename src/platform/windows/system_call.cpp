@@ -14,7 +14,6 @@ constexpr std::wstring_view kExtendedPrefix = LR"(\\?\)";
 constexpr std::wstring_view kExtendedNetworkPrefix = LR"(\\?\UNC\)";
 constexpr std::wstring_view kDevicePrefix = LR"(\\.\)";
 constexpr std::wstring_view kNetworkPrefix = LR"(\\)";
-constexpr std::chrono::seconds kInUseTimeout{2};
 
 // For a function that returns the needed size if `size` is too small, and otherwise the length.
 std::wstring read_text(absl::FunctionRef<DWORD(wchar_t* buffer, DWORD size)> call) {

@@ -6,6 +6,7 @@
 #include <absl/functional/function_ref.h>
 #include <windows.h>
 
+#include <chrono>
 #include <string>
 
 #include "platform/file_status.h"
@@ -16,6 +17,7 @@ namespace weir {
 
 inline constexpr auto kStatusDeletePending = static_cast<LONG>(0xC0000056);
 inline constexpr DWORD kShareAll = FILE_SHARE_READ | FILE_SHARE_WRITE | FILE_SHARE_DELETE;
+inline constexpr std::chrono::seconds kInUseTimeout{2};
 
 // Both replace an invalid sequence by U+FFFD.
 std::wstring to_utf16(std::string_view text);
@@ -46,7 +48,7 @@ inline void check_call(bool has_succeeded, std::string_view action, const Path& 
 // Whether the last call failed because nothing has that name.
 bool is_last_error_absence();
 
-// Virus scanners and indexers open new files briefly, so `call` is repeated for up to two seconds
+// Virus scanners and indexers open new files briefly, so `call` is repeated for up to kInUseTimeout
 // while it fails as it does for a file that is in use.
 bool retry_while_in_use(absl::FunctionRef<bool()> call);
 

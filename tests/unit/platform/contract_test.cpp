@@ -145,17 +145,41 @@ TEST_F(PlatformTest, NoOperationOnATreeFollowsALink) {
   EXPECT_THAT(list_directory(root_ / "outside"), testing::ElementsAre(root_ / "outside/kept"));
 }
 
+TEST_F(PlatformTest, PublishingAMappedDuplicateEmptiesItsDirectory) {
+  create_directories(root_ / "incoming");
+  write_file(root_ / "incoming/file", "content", 0444);
+  write_file(path_, "content", 0444);
+  const MappedFile source(root_ / "incoming/file");
+  const MappedFile destination(path_);
+  publish_immutable_file(root_ / "incoming/file", path_);
+  EXPECT_TRUE(try_remove_empty_directory(root_ / "incoming"));
+  EXPECT_EQ(read_file(path_), "content");
+}
+
 TEST_F(PlatformTest, WriteGuardReportsAnOpenWriter) {
   const Directory directory = Directory::open_root(root_);
   const auto has_writer = [&] {
-    return WriteGuard(directory, "file", directory.get_status("file").value(),
-                      directory.get_lease_support(), WriterSnapshot())
-        .has_writer();
+    return WriteGuard(directory, "file", directory.get_lease_support(), WriterSnapshot())
+        .is_in_use();
   };
   std::optional<File> writer = File::open(path_, OpenMode::create_new);
   EXPECT_TRUE(has_writer());
   writer.reset();
   EXPECT_FALSE(has_writer());
+}
+
+TEST_F(PlatformTest, WriteGuardRenamesAndRemovesItsFile) {
+  const Directory directory = Directory::open_root(root_);
+  const WriterSnapshot writers;
+  EXPECT_FALSE(WriteGuard(directory, "file", directory.get_lease_support(), writers).get_status());
+  write_file(path_, "content", 0444);
+  write_file(root_ / "other", "");
+  WriteGuard guard(directory, "file", directory.get_lease_support(), writers);
+  EXPECT_EQ(guard.rename_entry("other"), RenameResult::destination_exists);
+  EXPECT_EQ(guard.rename_entry("displaced"), RenameResult::renamed);
+  EXPECT_TRUE(is_same_file_version(guard.get_status().value(), guard.read_status().value()));
+  guard.remove_file();
+  EXPECT_THAT(directory.list_names(), testing::ElementsAre("other"));
 }
 
 TEST_F(PlatformTest, WriteToAnEndedProcessFailsWithoutASignal) {

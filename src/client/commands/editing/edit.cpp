@@ -3,7 +3,7 @@
 #include "client/commands/lock_patterns.h"
 #include "client/commands/locks.h"
 #include "client/store/paths.h"
-#include "platform/file_status.h"
+#include "platform/directory.h"
 #include "util/text.h"
 
 namespace weir::client {
@@ -24,7 +24,7 @@ std::vector<std::string> expand_patterns(LocalRepository& repository, ObjectFetc
       expand_lock_patterns(repository, fetcher, patterns, allows_new_files);
   const git::SparseProfile cone = read_sparse_state(repository).value_or(SparseState()).cone;
   const auto is_outside = [&](const std::string& path) {
-    return !cone.includes_file(path) && get_entry_type(root / path) == FileType::absent;
+    return !cone.includes_file(path) && !Directory::open_root(root).get_status_below(path);
   };
   if (const auto path = std::ranges::find_if(paths, is_outside); path != paths.end()) {
     throw Error(ErrorCode::invalid_input,

@@ -28,13 +28,10 @@ void check_no_writer(const WorkingDirectory& tree, const std::vector<std::string
   const WriterSnapshot writers;
   for (const std::string& path : paths) {
     const std::optional<Directory> parent = tree.root.open_below(get_parent_prefix(path));
-    const std::string name(get_base_name(path));
-    const auto status = parent ? parent->get_status(name.c_str()) : std::nullopt;
-    if (status && status->is_regular_file() &&
-        WriteGuard(*parent, name.c_str(), *status, tree.lease_support, writers).has_writer()) {
-      throw Error(ErrorCode::conflict,
-                  "nothing was changed, because another program has {} open for writing",
-                  quote_text(path));
+    if (parent && WriteGuard(*parent, std::string(get_base_name(path)), tree.lease_support, writers)
+                      .is_in_use()) {
+      throw Error(ErrorCode::conflict, "nothing was changed, because another program has {} {}",
+                  quote_text(path), WriteGuard::describe_use());
     }
   }
 }

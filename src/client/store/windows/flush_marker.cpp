@@ -19,6 +19,7 @@ bool are_files_proven(const GitDirectory&) {
 
 void check_files_proven(const GitDirectory&) {}
 
+// NOLINTNEXTLINE(performance-unnecessary-value-param): the constructor for Linux stores it.
 FlushMarker::FlushMarker(const GitDirectory&, Options options) {
   if (options.skips_flush) {
     refuse_deferred_flush();

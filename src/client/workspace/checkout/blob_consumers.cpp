@@ -5,6 +5,7 @@
 #include "client/large_files/unnamed_file.h"
 #include "client/store/paths.h"
 #include "client/workspace/files/file_comparison.h"
+#include "platform/capabilities.h"
 #include "platform/page_cache.h"
 
 namespace weir::client {
@@ -67,7 +68,7 @@ void ChangeConsumer::prefetch_bases(std::span<const size_t> indexes) {
     const std::optional<File> file = open_base(index);
     return file && is_file_uncached(*file);
   };
-  if (indexes.size() < kMinPrefetchedBaseCount ||
+  if (!get_system_capabilities().can_prefetch_files || indexes.size() < kMinPrefetchedBaseCount ||
       !(is_uncached(indexes.front()) || is_uncached(indexes.back()))) {
     return;
   }

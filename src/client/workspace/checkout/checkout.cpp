@@ -24,6 +24,7 @@
 #include "client/workspace/sparse/resolution.h"
 #include "platform/deferred_signals.h"
 #include "platform/file_status.h"
+#include "platform/write_guard.h"
 #include "util/algorithm.h"
 #include "util/text.h"
 
@@ -34,16 +35,31 @@ namespace {
 constexpr size_t kMaxUnstreamedChangeCount = 1000;
 
 std::string format_conflicts(std::vector<Conflict> conflicts) {
-  constexpr std::array kDescriptions = {"local edit", "staged change", "untracked file",
-                                        "open for writing in another program"};
+  const std::array<std::string, 4> descriptions = {
+      "local edit", "staged change", "untracked file",
+      fmt::format("{} in another program", WriteGuard::describe_use())};
   sort_and_deduplicate(conflicts);
   std::vector<std::string> lines;
   lines.reserve(conflicts.size());
   for (const Conflict& conflict : conflicts) {
-    lines.push_back(fmt::format("{} ({})", conflict.path,
-                                kDescriptions.at(static_cast<size_t>(conflict.kind))));
+    lines.push_back(
+        fmt::format("{} ({})", conflict.path, descriptions.at(static_cast<size_t>(conflict.kind))));
   }
   return format_list(lines);
+}
+
+void check_no_conflicts(const std::vector<Conflict>& conflicts) {
+  if (conflicts.empty()) {
+    return;
+  }
+  if (std::ranges::count(conflicts, ConflictKind::in_use, &Conflict::kind) <
+      std::ssize(conflicts)) {
+    refuse_to_overwrite(format_conflicts(conflicts));
+  }
+  throw Error(ErrorCode::conflict,
+              "nothing was changed, because these files are in use:{}\n"
+              "Close them, then run the command again.",
+              format_conflicts(conflicts));
 }
 
 // Git replaces the index by renaming a new file, so any change shows in this.
@@ -297,15 +313,14 @@ class Checkout {
             options_.head_tree};
   }
 
-  // Returns the list for a message, or nothing.
-  std::string find_conflicts(const CheckoutContext& context) {
+  std::vector<Conflict> find_conflicts(const CheckoutContext& context) {
     std::vector<Conflict> conflicts;
     run_with_repair([&] {
       apply_attributes(context, lockable_, plan_.changes, progress_);
       conflicts = inspect_working_tree(context, plan_.changes);
     });
     conflicts.insert(conflicts.end(), plan_.conflicts.begin(), plan_.conflicts.end());
-    return format_conflicts(std::move(conflicts));
+    return conflicts;
   }
 
   void check_no_mount_changed() const {
@@ -319,9 +334,7 @@ class Checkout {
   }
 
   void inspect(const CheckoutContext& context) {
-    if (const std::string conflicts = find_conflicts(context); !conflicts.empty()) {
-      refuse_to_overwrite(conflicts);
-    }
+    check_no_conflicts(find_conflicts(context));
     check_no_mount_changed();
     blobs_.complete_staged_files(plan_.changes);
     run_with_repair([&] {
@@ -343,12 +356,13 @@ class Checkout {
   void inspect_after_interruption(const CheckoutContext& context) {
     check_no_mount_changed();
     recover_temporary_files(tree_.root, plan_.changes, progress_);
-    std::string conflicts = find_conflicts(context);
+    std::vector<Conflict> conflicts = find_conflicts(context);
     if (!keeps_blobs_ && blobs_.fetch_old_blobs(plan_.changes)) {
       conflicts = find_conflicts(context);
     }
     if (!conflicts.empty()) {
-      progress_.warn("these changed after the interruption and were kept:" + conflicts);
+      progress_.warn("these changed after the interruption and were kept:" +
+                     format_conflicts(conflicts));
     }
   }
 

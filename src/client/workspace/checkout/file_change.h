@@ -63,7 +63,7 @@ struct FileChange {
   }
 };
 
-enum class ConflictKind : uint8_t { modified, staged, untracked, open_for_writing };
+enum class ConflictKind : uint8_t { modified, staged, untracked, in_use };
 
 struct Conflict {
   std::string path;

@@ -102,38 +102,38 @@ bool FileRemover::try_remove_entry(const Directory& directory, const FileChange&
 bool FileRemover::try_remove_unedited_file(const Directory& directory,
                                            const FileChange& change) const {
   const char* name = change.get_name();
-  const std::optional<FileStatus> status = directory.get_status(name);
+  WriteGuard guard(directory, name, context_.tree.lease_support, writers_);
+  guard.wait_until_removable();
+  const std::optional<FileStatus>& status = guard.get_status();
   if (!status) {
     return true;
   }
-  const WriteGuard guard(directory, name, *status, context_.tree.lease_support, writers_);
   // The removal of another hard link, for one, changes the stat data and not the content.
   const auto has_old_version = [&] {
     return change.old_record && !status->is_directory() &&
            FileComparator(context_.tree, context_.old_attributes)
                .has_version({directory, change.get_path(), name, *status}, *change.old_record);
   };
-  if (guard.has_writer() || !(change.disk_stat.matches(*status) || has_old_version())) {
+  if (guard.is_in_use() || !(change.disk_stat.matches(*status) || has_old_version())) {
     return false;
   }
 
   const std::string displaced_name = make_displaced_name(name);
-  RenameResult result = directory.rename_entry(name, displaced_name.c_str());
+  RenameResult result = guard.rename_entry(displaced_name);
   if (result == RenameResult::destination_exists) {
     // An interrupted checkout left it, and was never completed.
     restore_displaced_entry(directory, name, progress_);
-    result = directory.rename_entry(name, displaced_name.c_str());
+    result = guard.rename_entry(displaced_name);
   }
   if (result != RenameResult::renamed) {
     return result == RenameResult::source_missing;
   }
-  const std::optional<FileStatus> displaced_status = directory.get_status(displaced_name.c_str());
-  if (!displaced_status || !is_same_file_version(*status, *displaced_status) ||
-      guard.has_writer()) {
+  const std::optional<FileStatus> displaced_status = guard.read_status();
+  if (!displaced_status || !is_same_file_version(*status, *displaced_status) || guard.is_in_use()) {
     restore_displaced_entry(directory, name, progress_);
     return false;
   }
-  directory.remove_file(displaced_name.c_str());
+  guard.remove_file();
   return true;
 }
 

@@ -287,8 +287,11 @@ void FileWriter::write_change(const Directory& directory, FileChange& change,
   } else if (is_in_place) {
     rewrite_file(*file, change, old_content,
                  context_.tree.objects.read(change.new_record->get_id(), git::ObjectType::blob));
-  } else if (remover_.clear_path(directory, change) && !try_create_entry(directory, change, blob)) {
-    remover_.keep_local_edit(change);
+  } else {
+    file.reset();  // On Windows a removed file may keep its name while it is open.
+    if (remover_.clear_path(directory, change) && !try_create_entry(directory, change, blob)) {
+      remover_.keep_local_edit(change);
+    }
   }
 }
 
@@ -405,7 +408,7 @@ bool FileWriter::try_publish_file(const Directory& directory, const FileChange& 
   write_content(*file);
   const FileStatus status = get_file_status(*file);
   if (is_staged &&
-      directory.rename_entry(name.c_str(), change.get_name()) != RenameResult::renamed) {
+      directory.rename_open_file(*file, name.c_str(), change.get_name()) != RenameResult::renamed) {
     return false;
   }
   std::move(remove_on_failure).Cancel();

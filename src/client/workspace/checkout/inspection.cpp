@@ -108,9 +108,15 @@ class Inspector {
     }
     for (FileChange* change : batch.items) {
       const char* name = batch.get_name(*change);
-      if (const std::optional<FileStatus> status = directory->get_status(name)) {
-        const DiskEntry entry{*directory, change->get_path(), name, *status};
-        change->disk_stat = StatData::from_status(*status);
+      const auto [status, is_in_use] = probe_entry(*directory, name);
+      if (!status) {
+        continue;
+      }
+      const DiskEntry entry{*directory, change->get_path(), name, *status};
+      change->disk_stat = StatData::from_status(*status);
+      if (is_in_use) {
+        change->disk_state = report_file_in_use(entry);
+      } else {
         change->disk_state =
             status->is_directory() ? inspect_directory(*change) : inspect_file(*change, entry);
       }
@@ -122,17 +128,35 @@ class Inspector {
  private:
   bool is_forced() const { return context_.policy == LocalWorkPolicy::discard; }
 
+  // Returns the status, and whether the entry is open where that prevents its removal. A recovery
+  // cannot refuse the checkout, and must not keep the old version of a file that is only being
+  // read.
+  std::pair<std::optional<FileStatus>, bool> probe_entry(const Directory& directory,
+                                                         const char* name) const {
+    if (get_system_capabilities().can_remove_open_files) {
+      return {directory.get_status(name), false};
+    }
+    WriteGuard guard(directory, name, context_.tree.lease_support, writers_);
+    if (context_.follows_interruption()) {
+      guard.wait_until_removable();
+    }
+    return {guard.get_status(), guard.is_in_use()};
+  }
+
+  DiskState report_file_in_use(const DiskEntry& entry) {
+    conflicts_.push_back({std::string(entry.path), ConflictKind::in_use});
+    return DiskState::foreign;
+  }
+
   // A later write through an open descriptor would go to a file that has lost its name.
   DiskState inspect_file(FileChange& change, const DiskEntry& entry) {
     const DiskState state = inspect_content(change, entry);
-    if ((!is_forced() || !get_system_capabilities().can_remove_open_files) &&
+    const bool has_writer =
+        get_system_capabilities().can_remove_open_files && !is_forced() &&
         state != DiskState::foreign &&
-        WriteGuard(entry.directory, entry.name, entry.status, context_.tree.lease_support, writers_)
-            .has_writer()) {
-      conflicts_.push_back({std::string(entry.path), ConflictKind::open_for_writing});
-      return DiskState::foreign;
-    }
-    return state;
+        WriteGuard(entry.directory, entry.name, context_.tree.lease_support, writers_, entry.status)
+            .is_in_use();
+    return has_writer ? report_file_in_use(entry) : state;
   }
 
   DiskState inspect_content(FileChange& change, const DiskEntry& entry) {

@@ -4,6 +4,7 @@
 #include "client/workspace/history/revision.h"
 #include "client/workspace/sparse/resolution.h"
 #include "git/tree_diff.h"
+#include "platform/file_names.h"
 #include "platform/file_status.h"
 #include "util/text.h"
 
@@ -26,7 +27,9 @@ void check_no_submodule_replaced(LocalRepository& repository, ObjectFetcher& fet
                                  const git::SparseProfile& cone) {
   const FetchingReader trees(repository, fetcher);
   git::diff_trees(trees, old_tree, new_tree, [&](const git::TreeChange& change) {
-    if (change.new_entry == nullptr || !change.is_tree()) {
+    // On Windows a refused name could denote a path outside the workspace, or another machine.
+    if (change.new_entry == nullptr || !change.is_tree() ||
+        find_name_restriction(change.new_entry->name)) {
       return false;
     }
     if (change.old_entry != nullptr && cone.get_coverage(change.path) != git::Coverage::none) {

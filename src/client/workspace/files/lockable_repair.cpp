@@ -31,8 +31,11 @@ void repair_lockable_modes(LocalRepository& repository) {
     }
     const StatData stat = record.get_stat();
     const std::string_view path = record.get_path();
-    if (FileTime{stat.ctime_seconds, stat.ctime_nanoseconds} < stamp_time ||
-        !policy.is_read_only(path, attributes.get_conversion(path))) {
+    // On Windows the ctime is the creation time, which NTFS carries over to a file that Git
+    // creates under the name of one that it has just removed.
+    const FileTime write_time = std::max(FileTime{stat.ctime_seconds, stat.ctime_nanoseconds},
+                                         FileTime{stat.mtime_seconds, stat.mtime_nanoseconds});
+    if (write_time < stamp_time || !policy.is_read_only(path, attributes.get_conversion(path))) {
       continue;
     }
     if (const auto status = tree.root.get_status_below(path); status && stat.matches(*status)) {
