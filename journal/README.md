@@ -93,6 +93,7 @@ later one supersedes says so at its top.
 - [The build agent's workspace](agent-workspace.md)
 - [The platform layer](platform.md)
 - [The Windows client](windows-client.md)
+- [An independent check of the Windows client](check-windows.md)
 - [Not waiting for the disk](no-flush.md)
 - [File times](file-times.md)
 - [The index of two million files](index-file.md)

@@ -42,6 +42,7 @@ From Wine's trace of `NtCreateFile` and `CreateProcessInternalW`, for a sync tha
 
 So the aim of one open for each file is missed. Windows has no status, rename or removal without a handle, and only one handle of each file transfers data.
 The next steps are `NtQueryInformationByName`, and renaming and removing through the handle of the `WriteGuard`. They need a real NTFS to be judged.
+[The independent check](check-windows.md) has the later counts, and found the holder of the unknown handle below.
 
 ## Single checks under Wine
 - A file of 4,400,000,005 bytes: the clone had the same MD5 as on Linux, and `git status` was clean. An edit of it was added, submitted and verified.

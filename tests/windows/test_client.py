@@ -7,6 +7,7 @@ import os
 import re
 import ssl
 import struct
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -14,12 +15,17 @@ import pytest
 from support.cluster import Cluster
 from support.git import Git
 from support.hosts import Host, get_node_share, make_files
+from support.identity_provider import run_sign_in_cluster
 from support.programs import PROJECT_ROOT, run_command
 from support.secure_cluster import SecureCluster
+from support.waiting import wait_until
 from support.workspaces import Origin
 from windows.wine import Wine
 
-SHARD_COUNT = 6
+# Each part of the suite is one test here, and runs its shards concurrently.
+PART_COUNT = 8
+SHARDS_PER_PART = 2
+LOGIN_TIMEOUT_SECONDS = 180
 
 
 @pytest.fixture(scope="module")
@@ -39,19 +45,21 @@ def read_files(root):
     return {str(path.relative_to(root)): path.read_text() for path in paths}
 
 
-def test_suite_of_the_zip_file(wine, secure):
+@pytest.mark.parametrize("part_index", range(PART_COUNT))
+def test_suite_of_the_zip_file(wine, secure, part_index):
     def run_shard(index):
         environment = secure.make_environment(secure.admin_token) | {
             "WEIR_URL": secure.cluster.nodes[0].url,
-            "GTEST_TOTAL_SHARDS": str(SHARD_COUNT),
-            "GTEST_SHARD_INDEX": str(index),
+            "GTEST_TOTAL_SHARDS": str(PART_COUNT * SHARDS_PER_PART),
+            "GTEST_SHARD_INDEX": str(index * PART_COUNT + part_index),
         }
         return wine.run("weir-windows-test", env=environment).stdout
 
-    with ThreadPoolExecutor(SHARD_COUNT) as pool:
-        output = "".join(pool.map(run_shard, range(SHARD_COUNT)))
+    with ThreadPoolExecutor(SHARDS_PER_PART) as pool:
+        output = "".join(pool.map(run_shard, range(SHARDS_PER_PART)))
+    assert len(re.findall(r"PASSED  \] [1-9]", output)) == SHARDS_PER_PART
     # Wine has no links.
-    assert set(re.findall(r"SKIPPED \] (\w+\.\w+)", output)) == {
+    assert set(re.findall(r"SKIPPED \] (\w+\.\w+)", output)) <= {
         "PlatformTest.NoOperationOnATreeFollowsALink",
         "WindowsPlatformTest.JunctionIsALink",
     }
@@ -139,6 +147,49 @@ def test_trusts_only_the_certificate_store(wine, secure, tmp_path):
     wine.run("reg", "delete", key, "/f")
 
 
+def test_login_serves_weir_and_git(wine, tmp_path):
+    with run_sign_in_cluster(tmp_path / "cluster", voters=1) as studio:
+        claims = {"email": "ada@example.com", "email_verified": True, "groups": ["art"]}
+        studio.provider.run_action("set_account", subject="ada", claims=claims)
+        environment = wine.make_user_environment(tmp_path) | {"GIT_SSL_CAINFO": studio.ca_file}
+        url = studio.cluster.get_url("game")
+        prompt_file = tmp_path / "prompt"
+        prompt_file.touch()
+        with ThreadPoolExecutor(1) as pool:
+            script = f"timeout {LOGIN_TIMEOUT_SECONDS} wine weir login {url} 2>>{prompt_file}"
+            login = pool.submit(wine.run_script, script, tmp_path, environment)
+            wait_until(lambda: login.done() or "\n" in prompt_file.read_text(), "weir prompts")
+            prompt = re.match(r"Open (\S+) in a browser", prompt_file.read_text())
+            assert prompt, prompt_file.read_text()
+            studio.provider.confirm_device(prompt[1], "ada")
+            assert "as ada@example.com" in login.result().stdout
+
+        assert "game:write" in wine.run("weir", "whoami", env=environment).stdout
+        wine.run("git", "ls-remote", url, env=environment)
+        wine.run("weir", "logout", env=environment)
+        assert wine.run("weir", "whoami", url, env=environment, check=False).returncode != 0
+
+
+def test_command_without_a_console_opens_none(wine, secure, tmp_path):
+    environment = wine.make_user_environment(tmp_path) | secure.make_environment(secure.admin_token)
+    environment["WINEDEBUG"] = "-all,trace+process"
+    # Git starts an alias without a console if it has none itself.
+    alias = f"alias.run=!weir whoami {secure.cluster.nodes[0].url}"
+    trace = wine.run("git", "-c", alias, "run", cwd=tmp_path, env=environment).stderr
+    programs = re.findall(r'CreateProcessInternalW app L"[^"]*?([\w-]+)\.exe"', trace)
+    assert "weir" in programs and "conhost" not in programs
+
+
+def test_network_share_is_refused(wine, tmp_path):
+    environment = wine.make_user_environment(tmp_path)
+    share_path = wine.add_network_share(tmp_path)
+    with Cluster(tmp_path / "cluster", voters=1) as cluster:
+        url = cluster.get_url(cluster.create_repository())
+        result = wine.run("weir", "clone", url, f"{share_path}/work", env=environment, check=False)
+    assert "is on a network share" in result.stderr
+    assert not (tmp_path / "work").exists()
+
+
 def test_sync_survives_the_death_of_the_voter_in_the_url(wine, tmp_path):
     environment = wine.make_user_environment(tmp_path)
     with Cluster(tmp_path / "cluster") as cluster:
@@ -188,10 +239,10 @@ def test_hosts_of_both_systems_serve_each_other(wine, tmp_path):
 
 
 @pytest.mark.parametrize(
-    "clone_option, sync_option, max_open_count", [("--agent", "--force", 6), ("-q", "-q", 12)]
+    "clone_option, sync_option, handles_per_file", [("--agent", "--force", 3), ("-q", "-q", 4)]
 )
 def test_sync_creates_each_file_once_and_starts_no_process_for_it(
-    wine, tmp_path, clone_option, sync_option, max_open_count
+    wine, tmp_path, clone_option, sync_option, handles_per_file
 ):
     file_count = int(os.environ.get("WEIR_COUNTED_FILES", 1000))
     environment = wine.make_user_environment(tmp_path)
@@ -201,6 +252,9 @@ def test_sync_creates_each_file_once_and_starts_no_process_for_it(
         origin.commit({path: f"{path} 1" for path in paths})
         wine.run("weir", "clone", clone_option, origin.url, tmp_path / "work", env=environment)
         origin.commit({path: f"{path} 2" for path in paths})
+        # A file whose time is not before the index's second would be read, to find a racy edit.
+        index_time = time.time() + 2
+        os.utime(tmp_path / "work/.git/index", (index_time, index_time))
         environment["WINEDEBUG"] = "-all,trace+file,trace+process"
         trace = wine.run("weir", "sync", sync_option, cwd=tmp_path / "work", env=environment).stderr
     assert read_files(tmp_path / "work") == {path: f"{path} 2" for path in paths}
@@ -209,5 +263,5 @@ def test_sync_creates_each_file_once_and_starts_no_process_for_it(
     process_count = len(re.findall(r"CreateProcessInternalW app ", trace))
     print(f"{len(opens)} handles, {opens.count('2')} creations, {process_count} processes")
     assert opens.count("2") == file_count  # FILE_CREATE
-    assert len(opens) <= max_open_count * file_count
+    assert len(opens) == handles_per_file * file_count
     assert 0 < process_count < 20

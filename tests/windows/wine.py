@@ -84,6 +84,13 @@ class Wine:
         text = f"T:/{path.relative_to(root)}" if path.is_relative_to(root) else f"Z:{path}"
         return text.replace("/", "\\")
 
+    def add_network_share(self, directory: Path) -> str:
+        """Returns a UNC path that Wine resolves to `directory`, without any network request."""
+        server_directory = self._directory / "prefix/dosdevices/unc/localhost"
+        server_directory.mkdir(parents=True, exist_ok=True)
+        (server_directory / "share").symlink_to(directory)
+        return "//localhost/share"
+
     def make_user_environment(self, home: Path) -> dict[str, str]:
         # Wine replaces HOME by the value of WINEHOME.
         names = ("WINEHOME", "XDG_CACHE_HOME", "XDG_STATE_HOME")

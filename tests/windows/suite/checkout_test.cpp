@@ -65,13 +65,61 @@ TEST_F(ClientTest, SyncChangesNothingWhileAFileIsOpen) {
         const FileDescriptor editor = hold_file(workspace_ / "d00/f0001.txt", access, sharing);
         const CommandResult result = try_run({"weir", "sync", option});
         EXPECT_NE(result.code, 0);
-        EXPECT_THAT(result.errors, HasSubstr("d00/f0001.txt"));
+        EXPECT_THAT(result.errors,
+                    HasSubstr("d00/f0001.txt (open in another program)\nClose them"));
       }
       EXPECT_EQ(read_files(workspace_), old_files) << access << ' ' << sharing << ' ' << option;
     }
   }
   run({"weir", "sync"});
   expect_clean_workspace(make_files(3, "2"));
+}
+
+TEST_F(ClientTest, InterruptedSyncDoesNotKeepTheOldVersionOfAFileThatIsBeingRead) {
+  publish({{"file", "old"}});
+  clone();
+  publish({{"file", "new"}});
+  {
+    const FileDescriptor reader =
+        hold_file(workspace_ / ".git/index", GENERIC_READ, FILE_SHARE_READ);
+    ASSERT_THAT(try_run({"weir", "sync"}).errors, HasSubstr("The checkout is incomplete"));
+  }
+  write_file(workspace_ / "file", "old");  // As if the sync had stopped before this file.
+  {
+    const FileDescriptor reader = hold_file(workspace_ / "file", GENERIC_READ, FILE_SHARE_READ);
+    const CommandResult result = try_run({"weir", "sync"});
+    EXPECT_NE(result.code, 0);
+    EXPECT_THAT(result.errors, HasSubstr("'file' is open in another program"));
+  }
+  EXPECT_EQ(try_run({"weir", "sync"}).code, 0);
+  expect_clean_workspace({{"file", "new"}});
+}
+
+TEST_F(ClientTest, ForcedSyncAppliesDeltasToTheOldFiles) {
+  Files files = make_files(4, "1");
+  for (auto& [path, content] : files) {
+    content = generate_random_bytes(100 * kKibibyte);
+  }
+  publish(files);
+  clone({"--agent"});
+  for (auto& [path, content] : files) {
+    content += "appended";
+  }
+  publish(files);
+  run({"weir", "sync", "--force"});
+  expect_clean_workspace(files);
+}
+
+// NTFS gives the file that Git writes the creation time of its predecessor.
+TEST_F(ClientTest, LockableFileThatGitHasWrittenBecomesReadOnly) {
+  publish({{".gitattributes", "*.psd lockable\n"}, {"hero.psd", "old"}});
+  clone();
+  run({"weir", "sync"});
+  remove_file(workspace_ / "hero.psd");
+  run({"git", "restore", "hero.psd"});
+  ASSERT_FALSE(try_get_file_status(workspace_ / "hero.psd")->is_read_only());
+  run({"weir", "sync"});
+  EXPECT_TRUE(try_get_file_status(workspace_ / "hero.psd")->is_read_only());
 }
 
 TEST_F(ClientTest, SyncKeepsALocalEdit) {

@@ -121,7 +121,7 @@ Bytes ClientTest::run(std::vector<std::string> words, const Path& directory, Byt
     throw Error(ErrorCode::internal, "'{}' exited with {}: {}", fmt::join(words, " "), result.code,
                 result.errors);
   }
-  EXPECT_THAT(result.errors, testing::Not(testing::HasSubstr("maintenance failed")));
+  EXPECT_THAT(result.errors, testing::Not(testing::HasSubstr("weir: warning:")));
   return std::move(result.output);
 }
 
@@ -134,9 +134,14 @@ void ClientTest::publish(const Files& files, const Files& links) {
   run({"git", "-c", "core.protectNTFS=false", "-c", "core.ignoreCase=false", "-c",
        "fastimport.unpackLimit=1", "fast-import", "--quiet", "--date-format=now"},
       author, stream);
-  run({"git", "-c", "http.extraHeader=Authorization: Bearer " + token_, "push", "--quiet", url_,
-       "main"},
-      author);
+  push_refs({"main"});
+}
+
+void ClientTest::push_refs(std::vector<std::string> refspecs) const {
+  refspecs.insert(
+      refspecs.begin(),
+      {"git", "-c", "http.extraHeader=Authorization: Bearer " + token_, "push", "--quiet", url_});
+  run(std::move(refspecs), root_ / "author.git");
 }
 
 void ClientTest::clone(std::vector<std::string> options) const {

@@ -42,6 +42,8 @@ class ClientTest : public testing::Test {
 
   // Pushes a commit with exactly `files` to main. It touches no file of such a name.
   void publish(const Files& files, const Files& links = {});
+  // From the repository that publish() commits in.
+  void push_refs(std::vector<std::string> refspecs) const;
   void clone(std::vector<std::string> options = {}) const;
   void allow_any_path() const;
   // For all later commands.

@@ -28,8 +28,8 @@ TEST_F(ClientTest, ArtistLocksEditsAndSubmitsALargeFile) {
   EXPECT_TRUE(try_get_file_status(path)->is_read_only());
   EXPECT_THAT(run({"weir", "locks"}), testing::Not(HasSubstr("hero")));
 
-  workspace_ = root_ / "second";
-  environment_.push_back("XDG_CACHE_HOME=" + (root_ / "second cache").string());
+  remove_tree(workspace_);
+  remove_tree(root_ / "cache");
   clone();
   expect_clean_workspace(files);
 }
