@@ -15,8 +15,7 @@ void request_following(const LocalRepository& repository, Progress& progress, bo
   }
 }
 
-void check_follow_settings(std::span<const std::string>, std::string_view, const std::string&,
-                           const HostStore*) {
+void check_follow_settings(std::span<const std::string>, std::string_view, const HostStore*) {
   throw Error(ErrorCode::invalid_input, kNoFollowingMessage);
 }
 
