@@ -126,11 +126,11 @@ CloneResult clone(const CloneOptions& options, Progress& progress) {
   if (auto result = options.is_virtual ? resume_virtual_clone(options, progress) : std::nullopt) {
     return std::move(*result);
   }
+  check_workspace_location(options.destination);
   Path destination = weakly_canonical(absolute(options.destination));
   if (!destination.has_filename()) {
     destination = destination.parent_path();
   }
-  check_workspace_location(destination);
   // A mount would hide the files of a real checkout.
   const bool is_unfinished = holds_unfinished_clone(destination / ".git", options) &&
                              !(options.is_virtual && fs::exists(destination / ".git/index"));

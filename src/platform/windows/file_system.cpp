@@ -32,6 +32,13 @@ bool try_remove_mapped_file(const Path& path) {
   return true;
 }
 
+bool is_network_path(const Path& path) {
+  const std::wstring text = to_extended_path(path);
+  constexpr std::wstring_view kPrefix = LR"(\\?\)";
+  const std::wstring drive = text.substr(std::min(kPrefix.size(), text.size()), 2) + L'\\';
+  return text.starts_with(LR"(\\?\UNC\)") || ::GetDriveTypeW(drive.c_str()) == DRIVE_REMOTE;
+}
+
 }  // namespace
 
 void ensure_directory(const Path& path) {
@@ -135,10 +142,8 @@ std::error_code change_directory(const Path& path) {
 }
 
 void check_workspace_location(const Path& path) {
-  // This resolves a mapped drive and a link to the form //SERVER/SHARE.
-  const std::string resolved_path = weakly_canonical(path).string();
-  const std::string drive = resolved_path.substr(0, 2);
-  if (drive == "//" || ::GetDriveTypeA((drive + '\\').c_str()) == DRIVE_REMOTE) {
+  // A link or a substituted drive may lead there.
+  if (is_network_path(path) || is_network_path(weakly_canonical(path))) {
     throw Error(ErrorCode::invalid_input,
                 "{} is on a network share, and workspaces there are not available on Windows; use "
                 "a local drive",
