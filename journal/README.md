@@ -237,7 +237,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [Dropping a voter silently shortened retention](bugs/dropped-voter-shortens-retention.md)
 - [A push relied on a damaged duplicate, and collection deleted the intact one](bugs/duplicate-copies.md)
 - [An edge delayed a small push behind a large one](bugs/edge-delays-small-push.md)
-- [After a slow transfer, an edge follows a paused voter for over 5 s (open)](bugs/edge-follows-paused-voter.md)
+- [After a slow transfer, an edge follows a paused voter for over 5 s](bugs/edge-follows-paused-voter.md)
 - [A push through an edge failed when its voter was removed](bugs/edge-push-fails-when-its-voter-is-removed.md)
 - [An edge waited for a congested voter while others served](bugs/edge-waits-for-congested-voter.md)
 - [A boot with empty disks founded a new cluster, and erased the position files](bugs/empty-disks-erase-position-files.md)

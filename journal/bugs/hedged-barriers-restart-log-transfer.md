@@ -10,7 +10,7 @@ That bypassed the doubling of the lag timeout, which lets a slow transfer finish
 **Fix.** A hedged round replaces only a voter that has not reported a head since it was selected, or that has left a request for one unanswered for 1 s. The voter that it selects has reported one.
 A transfer from a responsive voter therefore gets the whole lag timeout.
 
-**Cost.** An edge follows a voter that has just fallen silent for up to 1 s longer, or [for its lag timeout](edge-follows-paused-voter.md) after a slow transfer.
+**Cost.** An edge follows a voter that has just fallen silent for up to 1 s longer, and at first [for its lag timeout](edge-follows-paused-voter.md) after a slow transfer.
 
 **Rejected.** Keeping the selection only while a round waits for entries. By reading, hedged rounds that follow each other could then keep cancelling the request for the head.
 

@@ -13,6 +13,8 @@ constexpr Milliseconds kInitialLagTimeout{500};
 constexpr Milliseconds kMaxPromptLatency{300};
 // How long a voter that has reported a head may take for the next, before hedging replaces it.
 constexpr Milliseconds kMaxHeadDelay{1'000};
+// Longer than kEntryPollTimeout, after which a live voter answers even without entries.
+constexpr Milliseconds kInitialSilenceTimeout{2'000};
 
 }  // namespace
 
@@ -21,6 +23,7 @@ RemoteLog::RemoteLog(VoterClient& peers, const SlowVoterMonitor& monitor)
     : peers_(peers),
       monitor_(monitor),
       lag_timeout_(kInitialLagTimeout),
+      silence_timeout_(kInitialSilenceTimeout),
       selection_(generate_nonce()) {}
 
 template <typename Call>
@@ -44,7 +47,11 @@ typename Call::Response RemoteLog::call_selected_voter(const Call& call, Deadlin
   }
   const std::stop_callback forward_stop(stop_token, [&] { selection_ended.request_stop(); });
   try {
-    auto response = peers_.call(voter, call, deadline, selection_ended.get_token());
+    auto response = peers_.call(voter, call, deadline, selection_ended.get_token(), [&] {
+      if (!kIsHeadCall) {
+        entry_progress_time_ = Clock::now();
+      }
+    });
     const std::scoped_lock answer_lock(mutex_);
     if (kIsHeadCall && selection_ == selection) {
       replaceable_time_ = Deadline::max();
@@ -68,6 +75,7 @@ void RemoteLog::end_selection(uint64_t selection) {
 
 void RemoteLog::advance_selection(uint64_t step_count, std::unique_lock<std::mutex>& lock) {
   selection_ += step_count;
+  entry_progress_time_ = Clock::now();
   std::stop_source ended = std::exchange(selection_ended_, {});
   lock.unlock();
   ended.request_stop();
@@ -77,10 +85,18 @@ void RemoteLog::select_voter(size_t voter_index, size_t voter_count) {
   std::unique_lock lock(mutex_);
   const uint64_t step_count =
       (voter_index + voter_count - (selection_ % voter_count)) % voter_count;
-  if (step_count != 0 && Clock::now() >= replaceable_time_) {
-    replaceable_time_ = Deadline::max();
-    advance_selection(step_count, lock);
+  if (step_count == 0) {
+    return;
   }
+  // read_head() asks for no further head while it waits for the entries.
+  if (Clock::now() < replaceable_time_) {
+    if (Clock::now() < entry_progress_time_.load() + silence_timeout_) {
+      return;
+    }
+    silence_timeout_ = std::min<Milliseconds>(2 * silence_timeout_, kEntryTransferTimeout);
+  }
+  replaceable_time_ = Deadline::max();
+  advance_selection(step_count, lock);
 }
 
 void RemoteLog::append(ByteView /*entry*/, Deadline /*deadline*/,
@@ -95,6 +111,7 @@ LogPosition RemoteLog::read_head(Deadline deadline, const std::stop_token& stop_
   if (advanced_.wait_for(lock, stop_token, lag_timeout_,
                          [&] { return followed_sequence_ >= head.sequence; })) {
     lag_timeout_ = kInitialLagTimeout;
+    silence_timeout_ = kInitialSilenceTimeout;
   } else {
     lag_timeout_ = std::min<Milliseconds>(2 * lag_timeout_, kEntryTransferTimeout);
     lock.unlock();

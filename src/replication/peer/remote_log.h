@@ -18,7 +18,8 @@ class RemoteLog final : public Log {
   void append(ByteView entry, Deadline deadline, const std::stop_token& stop_token) override;
   LogPosition read_head(Deadline deadline, const std::stop_token& stop_token) override;
   // Asks every voter. The first that answers, if it does so promptly, replaces a selected voter
-  // that reports no head. One that does is kept, since a change cancels the transfer of entries.
+  // that reports no head, or whose entries have stopped arriving. Any other is kept, since a change
+  // cancels the transfer of entries.
   LogPosition read_head_hedged(Deadline deadline, const std::stop_token& stop_token) override;
   bool can_hedge_reads() const override { return true; }
   void follow(const LogPosition& position, EntryVisitor visitor,
@@ -42,6 +43,10 @@ class RemoteLog final : public Log {
   Sequence followed_sequence_ = 0;  // Of the latest call to follow().
   // How long entries may take. It grows while they are late, in case the edge's own link is slow.
   Milliseconds lag_timeout_;
+  // How long no byte of entries may arrive. It grows with each voter that is replaced for that, in
+  // case a lost packet waits in a long queue.
+  Milliseconds silence_timeout_;
+  std::atomic<Clock::time_point> entry_progress_time_ = Clock::now();
   uint64_t selection_;                // Modulo the voter count, the index of the selected voter.
   std::stop_source selection_ended_;  // Stopped when `selection_` changes.
   // From when a hedged round may change the selection. The maximum once the voter has reported a

@@ -122,7 +122,8 @@ void VoterClient::log_failure(const Member& peer, std::string_view path, const E
 }
 
 Bytes VoterClient::post(const Member& peer, std::string_view path, ByteView payload,
-                        Deadline deadline, const std::stop_token& stop_token) {
+                        Deadline deadline, const std::stop_token& stop_token,
+                        std::function<void()> on_progress) {
   const Bytes body = wrap_in_envelope(payload);
   return http_
       .send({.method = "POST",
@@ -130,6 +131,7 @@ Bytes VoterClient::post(const Member& peer, std::string_view path, ByteView payl
              .headers = {{"Content-Type", net::kBinaryContentType}},
              .body = body,
              .stall_timeout = kStallTimeout,
+             .on_progress = std::move(on_progress),
              .deadline = deadline,
              .stop_token = stop_token,
              .max_response_bytes = kMaxResponseBytes})

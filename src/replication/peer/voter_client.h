@@ -23,11 +23,13 @@ class VoterClient {
   // a node whose state is older than every current voter.
   std::vector<Member> list_other_voters() const;
 
-  // Throws the peer's Error, or unavailable.
+  // Throws the peer's Error, or unavailable. `on_progress` is as in net::ClientRequest.
   template <typename Call>
   typename Call::Response call(const Member& peer, const Call& call, Deadline deadline,
-                               const std::stop_token& stop_token) {
-    const Bytes response = post(peer, Call::kPath, serialize(call), deadline, stop_token);
+                               const std::stop_token& stop_token,
+                               std::function<void()> on_progress = {}) {
+    const Bytes response =
+        post(peer, Call::kPath, serialize(call), deadline, stop_token, std::move(on_progress));
     return deserialize<typename Call::Response>(unwrap_envelope(response, "peer response"));
   }
 
@@ -59,7 +61,7 @@ class VoterClient {
                                           const std::stop_token& stop_token);
   static void log_failure(const Member& peer, std::string_view path, const Error& error);
   Bytes post(const Member& peer, std::string_view path, ByteView payload, Deadline deadline,
-             const std::stop_token& stop_token);
+             const std::stop_token& stop_token, std::function<void()> on_progress);
 
   const ReplicaOptions& options_;
   const AppliedState& applied_state_;

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue (race): a hedged barrier cannot replace a voter that is not being asked for its head.
 # Promise: an acknowledged push becomes visible everywhere within 5 seconds, also if one voter is paused.
 # Trigger: the link to an edge carries 1 Mbit/s during a push of 40,000 tags, so the edge's lag timeout grows. The voter from which
 #   it reads the entries pauses, and the rate limit ends. Another voter then acknowledges a small push.
