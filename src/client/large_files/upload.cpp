@@ -1,10 +1,12 @@
 #include "client/large_files/upload.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/container/flat_hash_set.h>
+#include <tbb/concurrent_queue.h>
 #include <tbb/parallel_for.h>
 
 #include <algorithm>
-#include <deque>
+#include <list>
 
 #include "client/large_files/prefix_reporter.h"
 #include "git/chunking/blob_chunker.h"
@@ -16,9 +18,10 @@ namespace {
 
 constexpr size_t kMaxIdsPerQuery = 100'000;
 // A request is the unit of resumption and becomes one segment. At most kMaxRunningRequests of them,
-// about 3% of the upload, are lost to an interruption.
+// about 5% of the upload, are lost to an interruption. Through an edge each request is idle for
+// four round trips, and fewer of them leave a long link unused (journal/offices.md).
 constexpr uint64_t kTargetRequestCount = 200;
-constexpr size_t kMaxRunningRequests = 6;
+constexpr size_t kMaxRunningRequests = 10;
 constexpr uint64_t kMinRequestBytes = 2 * kMebibyte;
 constexpr uint64_t kMaxRequestBytes = 12 * kMebibyte;
 // Blobs are committed in groups of about this size, which keeps each request small and short.
@@ -78,7 +81,10 @@ class ChunkUploader {
   }
 
   // The cluster has every chunk that was added, except perhaps for this many at the end.
-  size_t count_unstored_chunks() const { return added_count_ - stored_count_; }
+  size_t count_unstored_chunks() const {
+    return added_count_ -
+           (running_requests_.empty() ? started_count_ : running_requests_.front().preceding_count);
+  }
 
   // Returns when the cluster has every chunk that was added.
   void flush() {
@@ -86,22 +92,24 @@ class ChunkUploader {
       start_request();
     }
     while (!running_requests_.empty()) {
-      finish_oldest_request();
+      finish_any_request();
     }
   }
 
  private:
   struct RunningRequest {
-    size_t added_count = 0;  // When it started.
+    size_t preceding_count = 0;  // The chunks that were added before its first.
     std::future<Bytes> buffer;
   };
+  using RequestList = std::list<RunningRequest>;
 
-  Bytes finish_oldest_request() {
-    RunningRequest request = std::move(running_requests_.front());
-    running_requests_.pop_front();
-    Bytes buffer = request.buffer.get();
-    stored_count_ = request.added_count;
-    return buffer;
+  // Waits for whichever request ends first, so that one slow connection holds up no other.
+  Bytes finish_any_request() {
+    RequestList::iterator request;
+    ended_requests_.pop(request);
+    std::future<Bytes> buffer = std::move(request->buffer);
+    running_requests_.erase(request);
+    return buffer.get();
   }
 
   void add_to_batch(const git::ChunkView& chunk, ByteView encoded) {
@@ -120,12 +128,17 @@ class ChunkUploader {
   void start_request() {
     UploadBatch next_batch;
     if (running_requests_.size() == kMaxRunningRequests) {
-      next_batch.stream = finish_oldest_request();
+      next_batch.stream = finish_any_request();
       next_batch.stream = wire::kChunkStreamHeader;
     }
-    running_requests_.push_back(
-        {added_count_, std::async(std::launch::async, &ChunkUploader::send_batch, this,
-                                  std::exchange(batch_, std::move(next_batch)))});
+    const auto request = running_requests_.insert(
+        running_requests_.end(), {.preceding_count = std::exchange(started_count_, added_count_)});
+    const auto run_request = [this, request](UploadBatch batch) {
+      const absl::Cleanup report_end = [&] { ended_requests_.push(request); };
+      return send_batch(std::move(batch));
+    };
+    request->buffer =
+        std::async(std::launch::async, run_request, std::exchange(batch_, std::move(next_batch)));
   }
 
   // Returns the batch's buffer, whose pages are already mapped, for reuse.
@@ -143,10 +156,11 @@ class ChunkUploader {
   const uint64_t request_bytes_;
   TransferProgress& progress_;
   absl::flat_hash_set<git::ObjectId> added_ids_;
-  size_t added_count_ = 0;  // With repeated chunks.
-  size_t stored_count_ = 0;
+  size_t added_count_ = 0;    // With repeated chunks.
+  size_t started_count_ = 0;  // `added_count_` when the last request started.
   UploadBatch batch_;
-  std::deque<RunningRequest> running_requests_;  // Last: its destructor waits for them.
+  tbb::concurrent_bounded_queue<RequestList::iterator> ended_requests_;
+  RequestList running_requests_;  // Oldest first. Last: its destructor waits for them.
 };
 
 git::ChunkedBlob upload_chunks(Remote& remote, const ObjectStore& store,
