@@ -1,6 +1,7 @@
 """What a backup reads again, and its groups, sites, users and tokens."""
 
 import json
+import tomllib
 
 from support import run_weir
 from support.damage import flip_bit
@@ -93,3 +94,16 @@ def test_a_restore_adds_groups_sites_and_users_and_tokens_only_on_request(start_
     target.run_admin("backup", "restore", tmp_path / "backup", "--records-only", "--tokens")
     assert target.get_status(node, token) == 200
     assert target.get_status(node, token, path="/other.git/info/refs") in (403, 404)
+
+
+def test_a_restore_prints_the_sign_in_settings_without_the_proxy(start_cluster, tmp_path):
+    expected = {"issuer": "https://127.0.0.1:1", "client_id": "weir"}
+    values = expected | {"proxy": "http://ada:password@127.0.0.1:1"}
+    settings = [f"sign_in.{key}={value}" for key, value in values.items()]
+    source = SecureCluster(start_cluster(voters=1, has_authentication=True, settings=settings))
+    target = SecureCluster(start_cluster(voters=1, has_authentication=True))
+    source.run_admin("backup", "create", tmp_path / "backup")
+
+    output = target.run_admin("backup", "restore", tmp_path / "backup").stdout
+
+    assert tomllib.loads(output[output.index("[sign_in]"):]) == {"sign_in": expected}

@@ -2,6 +2,8 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <set>
+
 #include "replication/model/deleted_repositories.h"
 #include "replication/model/repositories.h"
 
@@ -87,8 +89,17 @@ RestoredCounts RestoreClusterImage::apply(State& state) const {
       ++counts.skipped_count;
     }
   };
+  std::set<RepositoryId> granted_ids;
+  const auto record_grants = [&](const std::vector<Grant>& grants) {
+    for (const Grant& grant : grants) {
+      granted_ids.insert(grant.repository_id.value_or(0));
+    }
+  };
   for (const GroupImage& group : image.groups) {
-    restore_record(counts.group_count, [&] { restore_group(state, group, new_ids); });
+    restore_record(counts.group_count, [&] {
+      restore_group(state, group, new_ids);
+      record_grants(list_grants(group.group));
+    });
   }
   for (const proto::Site& site : image.sites) {
     restore_record(counts.site_count, [&] { restore_site(state, site); });
@@ -97,7 +108,15 @@ RestoredCounts RestoreClusterImage::apply(State& state) const {
     restore_record(counts.user_count, [&] { restore_user(state, user); });
   }
   for (const Token& token : image.tokens) {
-    restore_record(counts.token_count, [&] { restore_token(state, token, new_ids); });
+    restore_record(counts.token_count, [&] {
+      restore_token(state, token, new_ids);
+      record_grants(token.grants);
+    });
+  }
+  for (const auto& [id, name] : image.repositories) {
+    if (granted_ids.contains(id) && !new_ids.contains(id)) {
+      counts.absent_repository_names.push_back(name);
+    }
   }
   return counts;
 }

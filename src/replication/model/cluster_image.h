@@ -42,10 +42,12 @@ struct RestoredCounts {
   uint64_t user_count = 0;
   uint64_t token_count = 0;
   uint64_t skipped_count = 0;
+  // The repositories that do not exist, and on which an added record had a grant.
+  std::vector<std::string> absent_repository_names;
 
   static auto get_fields(auto& self) {
     return std::tie(self.group_count, self.site_count, self.user_count, self.token_count,
-                    self.skipped_count);
+                    self.skipped_count, self.absent_repository_names);
   }
 };
 

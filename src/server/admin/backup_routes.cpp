@@ -40,7 +40,8 @@ void send_backup(const BackupRouteParts& parts, net::Request& request, net::Resp
   send_backup_stream(
       parts.repositories, request.read_body(kMaxFileListBytes),
       {.accepts_damage = request.parameters.contains(wire::kAllowDamageParameter),
-       .has_cluster_records = request.parameters.contains(wire::kClusterRecordsParameter)},
+       .has_cluster_records = request.parameters.contains(wire::kClusterRecordsParameter),
+       .sign_in_settings = parts.sign_in_settings},
       [&]() -> Sink& { return response.start_stream(net::kBinaryContentType); });
 }
 
@@ -182,7 +183,8 @@ void restore_cluster_records(const BackupRouteParts& parts, net::Request& reques
                        {"sites", counts.site_count},
                        {"users", counts.user_count},
                        {"tokens", counts.token_count},
-                       {"skipped", counts.skipped_count}});
+                       {"skipped", counts.skipped_count},
+                       {"absent_repositories", counts.absent_repository_names}});
 }
 
 }  // namespace

@@ -20,6 +20,7 @@ struct BackupRouteParts {
   const SegmentReplicator& replicator;
   TierAccess* tier;  // Null without an object store.
   WriteForwarder& forwarder;
+  std::string sign_in_settings;  // SignInOptions::portable_text.
 };
 
 // Adds the routes that stream a backup and restore a repository (docs/internals/backup.md).

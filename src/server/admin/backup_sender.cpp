@@ -156,7 +156,7 @@ class SegmentSalvage {
 class BackupSender {
  public:
   BackupSender(std::string_view file_list, BackupStreamOptions options, Sink& output)
-      : stream_(output), options_(options) {
+      : stream_(output), options_(std::move(options)) {
     for (const std::string_view line : split_trimmed_lines(file_list)) {
       held_files_.emplace(line, "");
     }
@@ -185,6 +185,9 @@ class BackupSender {
     if (options_.has_cluster_records) {
       manifest["cluster"] = send_image(*cluster.state, ".records",
                                        replication::serialize(make_cluster_image(*cluster.state)));
+    }
+    if (!options_.sign_in_settings.empty()) {
+      manifest["sign_in"] = options_.sign_in_settings;
     }
     stream_.write_file(wire::kBackupManifestName, [&](Sink& output) {
       output.write(manifest.dump(1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n");
@@ -261,7 +264,8 @@ class BackupSender {
 }  // namespace
 
 void send_backup_stream(RepositoryRegistry& repositories, std::string_view file_list,
-                        BackupStreamOptions options, absl::FunctionRef<Sink&()> open_output) {
+                        const BackupStreamOptions& options,
+                        absl::FunctionRef<Sink&()> open_output) {
   std::optional<BackupSender> sender;
   for (int pass = 0; pass < kMaxPassCount; ++pass) {
     const PinnedCluster cluster = pin_cluster(repositories);

@@ -9,6 +9,7 @@ namespace weir::server {
 struct BackupStreamOptions {
   bool accepts_damage = false;
   bool has_cluster_records = false;  // A client of release 0.5.0 would delete their file.
+  std::string sign_in_settings;      // For the manifest, unless it is empty.
 };
 
 // Sends a snapshot of every repository at one log position, without the files that the caller
@@ -18,6 +19,6 @@ struct BackupStreamOptions {
 // position. Any other unreadable part is named in the manifest with `accepts_damage`, and
 // otherwise throws. `open_output` is called once, after the first position is pinned.
 void send_backup_stream(RepositoryRegistry& repositories, std::string_view file_list,
-                        BackupStreamOptions options, absl::FunctionRef<Sink&()> open_output);
+                        const BackupStreamOptions& options, absl::FunctionRef<Sink&()> open_output);
 
 }  // namespace weir::server

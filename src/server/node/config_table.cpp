@@ -1,5 +1,7 @@
 #include "server/node/config_table.h"
 
+#include <sstream>
+
 #include "util/text.h"
 
 namespace weir::server {
@@ -83,6 +85,18 @@ size_t ConfigTable::get_element_count(const std::string& key) {
     fail(key, "expected an array in brackets");
   }
   return node != nullptr ? node->as_array()->size() : 0;
+}
+
+std::string ConfigTable::format_table(const std::string& name, std::string_view omitted_key) const {
+  const toml::table* table = root_.get_as<toml::table>(name);
+  if (table == nullptr) {
+    return "";
+  }
+  toml::table copy = *table;
+  copy.erase(omitted_key);
+  std::ostringstream text;
+  text << toml::table{{name, std::move(copy)}};
+  return text.str();
 }
 
 void ConfigTable::require_key(const std::string& key) const {

@@ -62,6 +62,9 @@ class ConfigTable {
   // The number of tables in the array `key`.
   size_t get_table_count(const std::string& key);
 
+  // Returns the top-level table `name` as TOML, or an empty string if there is none.
+  std::string format_table(const std::string& name, std::string_view omitted_key) const;
+
   bool has_key(const std::string& key) const { return static_cast<bool>(root_.at_path(key)); }
   void require_key(const std::string& key) const;
   // Throws for the first key that no method has asked for, which is probably misspelt.

@@ -293,8 +293,8 @@ void Node::register_routes() {
   if (peers_.is_edge()) {
     start_edge_services();
   }
-  register_backup_routes(
-      router_, {replica_, repositories_, admission_, disk_, replicator_, tier_.get(), forwarder_});
+  register_backup_routes(router_, {replica_, repositories_, admission_, disk_, replicator_,
+                                   tier_.get(), forwarder_, config_.sign_in.portable_text});
 }
 
 }  // namespace weir::server

@@ -61,6 +61,7 @@ SignInOptions read_sign_in_options(ConfigTable& table) {
     options.workloads.push_back(read_workload_rule(
         table, fmt::format("sign_in.workloads[{}].", index), options.token_lifetime));
   }
+  options.portable_text = table.format_table("sign_in", /*omitted_key=*/"proxy");
   return options;
 }
 

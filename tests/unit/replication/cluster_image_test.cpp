@@ -39,6 +39,23 @@ TEST(ClusterImage, PassesGrantsByNameAndWidensNoToken) {
   EXPECT_FALSE(has_scope(target, token, other_id, Scope::read));
 }
 
+TEST(ClusterImage, NamesTheRepositoriesOfDroppedGrants) {
+  State source;
+  const RepositoryId game_id = create_repository(source, "game");
+  const RepositoryId tools_id = create_repository(source, "tools");
+  create_repository(source, "unused");
+  CreateToken{{.id = "both",
+               .identity = "ada",
+               .grants = {{game_id, Scope::read}, {tools_id, Scope::read}}}}
+      .apply(source);
+  State target;
+  create_repository(target, "game");
+
+  const RestoredCounts counts = RestoreClusterImage{make_cluster_image(source)}.apply(target);
+
+  EXPECT_EQ(counts.absent_repository_names, std::vector<std::string>{"tools"});
+}
+
 TEST(ClusterImage, ChangesNoRecordThatExists) {
   State source;
   disable_user(source, "ops");

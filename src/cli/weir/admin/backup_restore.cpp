@@ -191,7 +191,8 @@ void restore_backup(AdminClient& client, Console& console, const BackupOptions& 
   const BackupDirectory directory = BackupDirectory::open_for_reading(options.directory);
   const std::vector<uint64_t> snapshots = directory.list_snapshots();
   const uint64_t snapshot = options.snapshot.value_or(snapshots.empty() ? 1 : snapshots.back());
-  const nlohmann::json records_file = directory.read_manifest(snapshot)["cluster"];
+  const nlohmann::json manifest = directory.read_manifest(snapshot);
+  const nlohmann::json records_file = manifest.value("cluster", nlohmann::json());
   if (records_file.is_null() && (options.restores_tokens || options.skips_repositories)) {
     throw Error(ErrorCode::not_found,
                 "snapshot {} has no groups, sites, users or tokens, since a release before 0.6.0 "
@@ -214,6 +215,20 @@ void restore_backup(AdminClient& client, Console& console, const BackupOptions& 
         get_count("groups"), get_count("sites"), get_count("users"), get_count("tokens"),
         get_count("skipped"),
         options.restores_tokens ? "" : "\nFor the tokens, repeat it with --records-only --tokens");
+    for (const std::string name : counts.at("absent_repositories")) {
+      console.get_progress().warn(
+          fmt::format("the grants on repository {} were dropped, since it does not exist; restore "
+                      "it with --repo, and grant them again",
+                      quote_text(name)));
+    }
+    if (manifest.contains("sign_in")) {
+      result["sign_in"] = manifest["sign_in"];
+      text += "\nUsers can sign in once each voter's configuration has these settings:\n";
+      for (const std::string_view line :
+           split_trimmed_lines(manifest["sign_in"].get_ref<const std::string&>())) {
+        text += "\n" + escape_text(line);
+      }
+    }
   }
   console.print_result(result, text);
 }

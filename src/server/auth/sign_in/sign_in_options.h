@@ -34,6 +34,9 @@ struct SignInOptions {
   // How the voter reaches every issuer.
   Path ca_file;
   std::string proxy;
+
+  // For backups: the table as TOML, without `proxy`, whose URL may have a password.
+  std::string portable_text;
 };
 
 }  // namespace weir::server
