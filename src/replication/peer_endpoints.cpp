@@ -49,6 +49,13 @@ LogPosition answer_call(const AppliedState* applied_state, const ReadRecordedPos
   return get_history_id(*state).value == call.history_id ? state->get_position() : LogPosition{};
 }
 
+uint64_t answer_call(const AppliedState* applied_state, const ReadRecoveryNumberCall& call) {
+  const StatePtr state = applied_state->get();
+  return get_first_history_id(*state).value == call.first_history_id
+             ? count_recoveries(get_membership(*state))
+             : 0;
+}
+
 std::optional<Sequence> answer_call(const PeerContext& context, const ReadLogEndCall& call) {
   return context.supervisor.read_log_end({call.history_id});
 }
@@ -181,8 +188,9 @@ std::vector<PeerEndpoint> make_voter_endpoints(const PeerContext& context) {
           make_endpoint<ReplaceVoterCall>(context)};
 }
 
-PeerEndpoint make_edge_position_endpoint(const AppliedState& applied_state) {
-  return make_endpoint<ReadRecordedPositionCall>(&applied_state);
+std::vector<PeerEndpoint> make_edge_endpoints(const AppliedState& applied_state) {
+  return {make_endpoint<ReadRecordedPositionCall>(&applied_state),
+          make_endpoint<ReadRecoveryNumberCall>(&applied_state)};
 }
 
 PeerEndpoint make_announcement_endpoint(VoterClient& peers) {

@@ -25,8 +25,8 @@ struct PeerContext {
 
 std::vector<PeerEndpoint> make_voter_endpoints(const PeerContext& context);
 
-// `applied_state` must outlive the endpoint.
-PeerEndpoint make_edge_position_endpoint(const AppliedState& applied_state);
+// `applied_state` must outlive the endpoints.
+std::vector<PeerEndpoint> make_edge_endpoints(const AppliedState& applied_state);
 
 // The endpoints that edges have too. `peers` must outlive its endpoint.
 PeerEndpoint make_announcement_endpoint(VoterClient& peers);

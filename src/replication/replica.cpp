@@ -278,7 +278,7 @@ std::vector<PeerEndpoint> Replica::get_peer_endpoints() {
                                       *parts.latency_monitor, parts.clock, *parts.majority_log,
                                       parts.barrier, parts.peers, *parts.position_file});
   } else {
-    endpoints.push_back(make_edge_position_endpoint(parts.applied_state));
+    endpoints = make_edge_endpoints(parts.applied_state);
   }
   endpoints.push_back(make_announcement_endpoint(parts.peers));
   endpoints.push_back(make_format_level_endpoint());

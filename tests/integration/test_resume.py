@@ -1,11 +1,13 @@
 """`weir-server resume`: a majority serves after a power loss that one voter does not survive."""
 
 import shutil
+import socket
+from pathlib import Path
 
 import pytest
 from support.packs import ZERO_ID, push_change
 from support.programs import find_program, run_command
-from support.voters import delete_markers, delete_position_file
+from support.voters import delete_markers, delete_position_file, get_etcd_port
 from support.voters import get_membership_file, read_ref, replace_data_directory, wait_for_log_line
 from support.waiting import wait_until
 
@@ -23,6 +25,10 @@ def push_commit(node, name, parent=ZERO_ID):
 
 def wait_for_ref(node, name):
     return wait_until(lambda: read_ref(node, name, REF), f"{node.name} answers")
+
+
+def bind_etcd_port(voter):
+    return socket.create_server(("127.0.0.1", get_etcd_port(voter)))
 
 
 def start_waiting_voters(voters):
@@ -118,3 +124,56 @@ def test_a_voter_with_an_old_disk_refuses(start_cluster, tmp_path, evidence, mes
 def test_an_edge_does_not_resume(start_cluster):
     result = run_resume(start_cluster(voters=1, edges=1).edges[0])
     assert result.returncode == 2 and "is an edge" in result.stderr
+
+
+def test_a_lagging_voter_resumes_after_a_second_power_loss(start_cluster):
+    cluster = start_cluster()
+    (lagging, current, dead), name = cluster.voters, cluster.create_repository()
+    tip = push_commit(dead, name)
+    assert all(wait_for_ref(voter, name) == tip for voter in cluster.voters)
+    lagging.stop()
+    tip = push_commit(dead, name, tip)
+    assert wait_for_ref(current, name) == tip
+    current.stop()
+    dead.stop()
+    delete_markers(cluster)
+    position_path = Path(f"{get_membership_file(lagging)}.position")
+    own_record = position_path.read_bytes()
+    # The other voters report, and cannot start their members before the second power loss.
+    with bind_etcd_port(current), bind_etcd_port(dead):
+        for voter in cluster.voters:
+            voter.start(wait=False)
+        wait_until(lambda: position_path.read_bytes() != own_record, "it copies a later position")
+        for voter in cluster.voters:
+            voter.kill()
+    delete_markers(cluster)
+    start_waiting_voters([lagging, current])
+
+    for voter in (lagging, current):
+        result = run_resume(voter)
+        assert result.returncode == 0, result.stderr
+
+    assert wait_for_ref(lagging, name) == tip
+
+
+def test_old_voters_refuse_while_an_edge_has_a_later_history(start_cluster):
+    cluster = start_cluster(edges=1)
+    (recovered, *old_voters), [edge] = cluster.voters, cluster.edges
+    name = cluster.create_repository()
+    tip = push_commit(recovered, name)
+    assert all(wait_for_ref(node, name) == tip for node in cluster.nodes)
+    for node in cluster.nodes:
+        node.stop()
+    delete_markers(cluster)
+    command = [find_program("weir-server"), "recover", "--config", recovered.config]
+    run_command([*command, "--accept-data-loss", "--replace"])
+    recovered.start()
+    edge.start()
+    tip = push_commit(recovered, name, tip)
+    assert wait_for_ref(edge, name) == tip
+    recovered.kill()
+    start_waiting_voters(old_voters)
+
+    for voter in old_voters:
+        result = run_resume(voter)
+        assert result.returncode == 1 and "edge1 is in a later history" in result.stderr

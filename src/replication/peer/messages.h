@@ -66,6 +66,17 @@ struct ReadRecordedPositionCall {
   static auto get_fields(auto& self) { return std::tie(self.history_id); }
 };
 
+// Asks an edge for the recovery number of its state. It answers zero unless that is of the cluster
+// whose first history is `first_history_id`.
+struct ReadRecoveryNumberCall {
+  static constexpr std::string_view kPath = "/peer/v1/replication/recovery-number";
+  using Response = uint64_t;
+
+  uint64_t first_history_id = 0;
+
+  static auto get_fields(auto& self) { return std::tie(self.first_history_id); }
+};
+
 // EvidenceCollector::read_log_end().
 struct ReadLogEndCall {
   static constexpr std::string_view kPath = "/peer/v1/replication/log-end";

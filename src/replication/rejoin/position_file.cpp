@@ -19,13 +19,31 @@ Path get_archive_path(const Path& path, HistoryId history_id) {
   return fmt::format("{}.{}", path.string(), history_id.to_hex());
 }
 
+Path get_own_record_path(const Path& path) {
+  return path.empty() ? "" : path.string() + ".own";
+}
+
+// Returns an empty record if the file is absent or unreadable.
+template <typename Record>
+Record read_record(const Path& path) {
+  try {
+    if (const auto content = path.empty() ? std::nullopt : read_file_if_exists(path)) {
+      return deserialize<Record>(unwrap_envelope(*content, "position file"));
+    }
+  } catch (const Error& error) {
+    spdlog::warn("ignoring {}: {}", quote_text(path.string()), error.what());
+  }
+  return {};
+}
+
 }  // namespace
 
 PositionFile::PositionFile(const ReplicaOptions& options, const AppliedState& applied_state)
     : path_(get_position_path(options)),
       applied_state_(applied_state),
       initial_record_(read_initial_record()),
-      stored_record_(read_record(path_)) {
+      stored_record_(read_record<Record>(path_)),
+      own_record_(read_record<OwnRecord>(get_own_record_path(path_))) {
   update_task_.emplace("position file", kUpdateInterval, [this](const auto&) { update_record(); });
 }
 
@@ -76,6 +94,19 @@ LogPosition PositionFile::get_recorded_position(HistoryId history_id) const {
   return record.history_id == history_id ? record.position : LogPosition{};
 }
 
+LogPosition PositionFile::get_own_position(HistoryId history_id) {
+  const std::scoped_lock lock(file_mutex_);
+  return get_own_position_locked(history_id);
+}
+
+LogPosition PositionFile::get_own_position_locked(HistoryId history_id) const {
+  const LogPosition recorded = get_recorded_position(history_id);
+  const bool is_copy = own_record_.history_id == history_id &&
+                       own_record_.position.sequence < recorded.sequence &&
+                       recorded.sequence <= own_record_.copied_sequence;
+  return is_copy ? own_record_.position : recorded;
+}
+
 void PositionFile::merge_position(HistoryId history_id, const LogPosition& position) {
   const std::scoped_lock file_lock(file_mutex_);
   Record record = make_record(*applied_state_.get());
@@ -84,6 +115,7 @@ void PositionFile::merge_position(HistoryId history_id, const LogPosition& posit
           std::max(record.position.sequence, get_recorded_position(history_id).sequence)) {
     return;
   }
+  store_own_record({history_id, get_own_position_locked(history_id), position.sequence});
   record.position = position;
   {
     const std::scoped_lock record_lock(record_mutex_);
@@ -143,29 +175,23 @@ void PositionFile::throw_rollback_error(ErrorCode code) const {
 
 PositionFile::Record PositionFile::read_initial_record() const {
   const StatePtr state = applied_state_.get();
-  const Record record = read_record(path_);
+  const auto record = read_record<Record>(path_);
   if (record.history_id == HistoryId{} || record.first_history_id == get_first_history_id(*state)) {
     return record;
   }
   // An empty state may yet receive the history of `record`.
-  const Record archived = read_record(get_archive_path(path_, get_history_id(*state)));
+  const auto archived = read_record<Record>(get_archive_path(path_, get_history_id(*state)));
   return archived.history_id == HistoryId{} ? record : archived;
-}
-
-PositionFile::Record PositionFile::read_record(const Path& path) {
-  try {
-    if (const auto content = path.empty() ? std::nullopt : read_file_if_exists(path)) {
-      return deserialize<Record>(unwrap_envelope(*content, "position file"));
-    }
-  } catch (const Error& error) {
-    spdlog::warn("ignoring {}: {}", quote_text(path.string()), error.what());
-  }
-  return {};
 }
 
 void PositionFile::update_record() {
   const std::scoped_lock lock(file_mutex_);
   Record record = make_record(*applied_state_.get());
+  if (own_record_.history_id == record.history_id &&
+      own_record_.position.sequence <
+          std::min(record.position.sequence, own_record_.copied_sequence)) {
+    store_own_record({record.history_id, record.position, own_record_.copied_sequence});
+  }
   if (const LogPosition recorded = get_recorded_position(record.history_id);
       recorded.sequence > record.position.sequence) {
     record.position = recorded;
@@ -191,10 +217,26 @@ void PositionFile::store_record(const Record& record) {
     write_file_atomically(path_, wrap_in_envelope(serialize(record)));
     stored_record_ = record;
   } catch (const std::exception& error) {
-    if (!std::exchange(has_reported_failure_, true)) {
-      spdlog::warn("cannot record the log position; set membership_file to a writable path: {}",
-                   error.what());
-    }
+    report_write_failure(error);
+  }
+}
+
+void PositionFile::store_own_record(const OwnRecord& record) {
+  own_record_ = record;
+  if (path_.empty() || is_discarded_) {
+    return;
+  }
+  try {
+    write_file_atomically(get_own_record_path(path_), wrap_in_envelope(serialize(record)));
+  } catch (const std::exception& error) {
+    report_write_failure(error);
+  }
+}
+
+void PositionFile::report_write_failure(const std::exception& error) {
+  if (!std::exchange(has_reported_failure_, true)) {
+    spdlog::warn("cannot record the log position; set membership_file to a writable path: {}",
+                 error.what());
   }
 }
 

@@ -8,6 +8,9 @@
 //
 // Before the record of another cluster is replaced, it is copied to PATH.HISTORY_ID, which counts
 // if a disk of that history returns.
+//
+// While the record is another voter's, which a current log may lag behind, PATH.own has the
+// position that this voter has published itself.
 
 #pragma once
 
@@ -50,6 +53,8 @@ class PositionFile {
 
   // The position that an earlier process has recorded in that history, or else an empty one.
   LogPosition get_recorded_position(HistoryId history_id) const;
+  // The same, without the positions that merge_position() has copied.
+  LogPosition get_own_position(HistoryId history_id);
   // Treats another voter's get_recorded_position() as this voter's record, if it is later.
   void merge_position(HistoryId history_id, const LogPosition& position);
 
@@ -71,16 +76,28 @@ class PositionFile {
     }
   };
 
+  // It applies while the record is of `history_id`, and is not past `copied_sequence`.
+  struct OwnRecord {
+    HistoryId history_id;
+    LogPosition position;
+    Sequence copied_sequence = 0;
+
+    static auto get_fields(auto& self) {
+      return std::tie(self.history_id, self.position, self.copied_sequence);
+    }
+  };
+
   static Record make_record(const State& state);
   Record get_initial_record() const;
   bool is_contradicted_by_record(const LogPosition& head) const;
   [[noreturn]] void throw_rollback_error(ErrorCode code) const;
-  // Returns an empty record if the file is absent or unreadable.
-  static Record read_record(const Path& path);
   Record read_initial_record() const;
   void update_record();
-  // Requires `file_mutex_`.
+  // These require `file_mutex_`.
+  LogPosition get_own_position_locked(HistoryId history_id) const;
   void store_record(const Record& record);
+  void store_own_record(const OwnRecord& record);
+  void report_write_failure(const std::exception& error);
 
   const Path path_;
   const AppliedState& applied_state_;
@@ -89,9 +106,10 @@ class PositionFile {
   std::atomic<bool> is_rolled_back_ = false;
   std::atomic<bool> is_later_history_dismissed_ = false;
   mutable std::atomic<bool> has_logged_rollback_ = false;
-  std::mutex file_mutex_;  // Guards the file and the next three fields.
+  std::mutex file_mutex_;  // Guards the files and the next four fields.
   bool is_discarded_ = false;
   Record stored_record_;
+  OwnRecord own_record_;
   bool has_reported_failure_ = false;
   std::optional<PeriodicTask> update_task_;
 };

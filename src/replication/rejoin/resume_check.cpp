@@ -17,6 +17,10 @@ std::string find_resume_objection(const LocalEvidence& local, const ResumeEviden
       evidence.has_record_of_later_history) {
     return "the cluster has been recovered, and its log is not known to be from after that";
   }
+  if (!evidence.later_edge_name.empty()) {
+    return "the cluster has been recovered, since edge " + evidence.later_edge_name +
+           " is in a later history than its log";
+  }
   if (local.is_behind_marker) {
     return "its log is behind its continuity marker, so the disk is an old image";
   }

@@ -12,12 +12,13 @@
 
 namespace weir::replication {
 
-// From the files that the voter keeps outside its data directory, and from its stored state.
+// From the files that the voter keeps outside its data directory, its stored state and the edges.
 struct ResumeEvidence {
   bool lacks_applied_entry = false;   // etcd's files lack the last entry of the stored state.
   bool lacks_recorded_entry = false;  // The position or membership file is ahead of the log.
   bool has_record_of_later_history = false;
   bool is_membership_file_copy = false;
+  std::string later_edge_name;  // Unless empty: an edge in a later history of the cluster.
 };
 
 // Returns why the declaration is refused, or an empty string. `local.history.rollback_evidence`

@@ -39,7 +39,8 @@ std::string describe_silent_voters(const VoterReport& self, const VoterSurvey& s
   }
   return cause +
          ". If that takes too long, run `weir-server resume` on a majority of the voters. It loses "
-         "nothing, provided that none of their disks was restored from an image. If no majority "
+         "nothing, provided that none of their disks was restored from an image, and that no other "
+         "voter was recovered. If no majority "
          "is left, see `weir-server recover`";
 }
 

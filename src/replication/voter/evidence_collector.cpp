@@ -108,13 +108,14 @@ std::pair<HistoryEvidence, ResumeEvidence> EvidenceCollector::collect_resume_evi
   const Membership membership = get_membership(replayed.state);
   const std::optional<MembershipRecord> record = MembershipFile(options_).read();
   ResumeEvidence evidence{.has_record_of_later_history = position_file_.has_later_history(),
-                          .is_membership_file_copy = record && record->is_copy};
+                          .is_membership_file_copy = record && record->is_copy,
+                          .later_edge_name = find_later_edge(survey.membership, replayed.state)};
   // Past a gap the log's end is unknown. The voter gets a snapshot of the state from another.
   if (!replayed.result.has_gap) {
     evidence.lacks_applied_entry = replayed.result.raft_term == 0;
-    evidence.lacks_recorded_entry = has_diverged(position_file_.get_recorded_position(history_id),
-                                                 replayed.state.get_position()) ||
-                                    (record && record->membership.version > membership.version);
+    evidence.lacks_recorded_entry =
+        has_diverged(position_file_.get_own_position(history_id), replayed.state.get_position()) ||
+        (record && record->membership.version > membership.version);
   }
 
   const std::vector<Member>& members = survey.membership.members;
@@ -134,6 +135,22 @@ std::pair<HistoryEvidence, ResumeEvidence> EvidenceCollector::collect_resume_evi
         members[latest - sequences.begin()].name, *latest);
   }
   return {std::move(history), evidence};
+}
+
+std::string EvidenceCollector::find_later_edge(const Membership& membership, const State& state) {
+  const std::vector<Member>& members = membership.members;
+  const ReadRecoveryNumberCall call{get_first_history_id(state).value};
+  std::vector<uint64_t> recovery_numbers(members.size());
+  run_on_threads(members.size(), members.size(), [&](size_t index) {
+    if (members[index].role == Role::edge) {
+      recovery_numbers[index] =
+          peers_.try_call(members[index], call, get_deadline_after(kCallTimeout), {}).value_or(0);
+    }
+  });
+  const auto latest = std::ranges::max_element(recovery_numbers);
+  return *latest > count_recoveries(get_membership(state))
+             ? members[latest - recovery_numbers.begin()].name
+             : "";
 }
 
 std::optional<Sequence> EvidenceCollector::read_log_end(HistoryId history_id) {

@@ -36,7 +36,7 @@ class EvidenceCollector {
   HistoryEvidence collect_start_evidence(const ClusterSurvey& survey, const OwnLog& log,
                                          const std::stop_token& stop_token);
 
-  // Also compares the logs with the positions that the edges have applied.
+  // Also compares the logs with the positions and histories of the edges.
   std::pair<HistoryEvidence, ResumeEvidence> collect_resume_evidence(const ClusterSurvey& survey,
                                                                      const OwnLog& log);
 
@@ -56,6 +56,8 @@ class EvidenceCollector {
                                     const std::stop_token& stop_token);
   bool has_log_of_other_cluster(const ClusterSurvey& survey, uint64_t own_cluster_id,
                                 const std::stop_token& stop_token);
+  // Returns the name of an edge that is in a later history than `state`, or an empty string.
+  std::string find_later_edge(const Membership& membership, const State& state);
   void copy_recorded_positions(const Membership& membership, const std::stop_token& stop_token);
   // Whether the log of each voter that has reported is known to end before `sequence`.
   bool is_absent_from_all_logs(Sequence sequence, const ClusterSurvey& survey,

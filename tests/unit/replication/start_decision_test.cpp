@@ -87,6 +87,7 @@ TEST_F(StartDecisionTest, RefusesToResumeOnEachEvidenceOfTheOwnFiles) {
     evidence.*field = true;
     EXPECT_NE(find_objection(evidence), "");
   }
+  EXPECT_NE(find_objection({.later_edge_name = "edge1"}), "");
   for (const auto field : {&LocalEvidence::is_joining, &LocalEvidence::is_disk_suspect,
                            &LocalEvidence::is_behind_marker}) {
     local_.*field = true;
