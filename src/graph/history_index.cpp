@@ -40,7 +40,7 @@ HistoryIndex::HistoryIndex(Path file_path)
     : graph_({.directory = file_path.parent_path()}),
       sparse_matchers_(kSparseMatcherCacheBytes, 1),
       checkpoints_(kCheckpointCacheBytes, 1),
-      path_index_(graph_, file_path.parent_path() / "path-index"),
+      path_index_(graph_, file_path.parent_path() / PathIndex::kFileName),
       path_log_checkpoints_(kPathLogCacheBytes, 1),
       file_(std::move(file_path)) {}
 

@@ -24,6 +24,8 @@ namespace weir::graph {
 // objects refer to. Lock order: write_mutex_, then the locks inside the members.
 class HistoryIndex {
  public:
+  static constexpr std::string_view kFileName = "history-index";
+
   // `file_path` is a cache that the first use reads and update() extends. Its loss or damage costs
   // only time. Add the catalog's segments to the database before the first use.
   explicit HistoryIndex(Path file_path);

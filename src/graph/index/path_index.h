@@ -18,6 +18,9 @@ namespace weir::graph {
 // One thread at a time may call extend(). Any thread may call find_candidates() at the same time.
 class PathIndex {
  public:
+  // It is beside the file of the history index.
+  static constexpr std::string_view kFileName = "path-index";
+
   // `graph` must outlive the index. `file_path` is a cache, and is never synced.
   PathIndex(const CommitGraph& graph, Path file_path,
             uint32_t commits_per_block = PathBlock::kMaxCommitCount);

@@ -10,7 +10,7 @@
 namespace weir::server {
 namespace {
 
-constexpr std::string_view kEndpoint = "history-index";
+constexpr std::array kFileNames = {graph::HistoryIndex::kFileName, graph::PathIndex::kFileName};
 constexpr PeerTimeouts kTimeouts{.silent = Milliseconds(500), .busy = std::chrono::seconds(4)};
 
 void download_from(PeerClient& peers, const Peer& voter, std::string_view target,
@@ -29,27 +29,9 @@ void download_from(PeerClient& peers, const Peer& voter, std::string_view target
                voter.name);
 }
 
-}  // namespace
-
-void register_history_index_route(Router& router, RepositoryRegistry& repositories) {
-  const auto send_file = [&repositories](net::Request& request, net::Response& response) {
-    const RepositoryPointer repository =
-        repositories.get_known_repository(request.get_unsigned_parameter("repository_id"));
-    std::optional<File> file =
-        File::open_if_exists(repository->get_history().get_file_path(), OpenMode::read);
-    if (!file) {
-      throw Error(ErrorCode::not_found, "this node has saved no history index");
-    }
-    copy_stream(*file, response.start_stream(net::kBinaryContentType));
-  };
-  router.add_route({"GET", fmt::format("{}{{repository_id}}/{}", kPeerRepositoriesPath, kEndpoint),
-                    Access::member, send_file});
-}
-
-void download_history_index(PeerClient& peers, replication::RepositoryId repository_id,
-                            const Path& path) {
+void download_file(PeerClient& peers, replication::RepositoryId repository_id, const Path& path) {
   const std::string target =
-      fmt::format("{}{}/{}", kPeerRepositoriesPath, repository_id, kEndpoint);
+      fmt::format("{}{}/{}", kPeerRepositoriesPath, repository_id, path.filename().string());
   for (const Peer& voter : peers.list_voters(compute_checksum(peers.get_self().name))) {
     try {
       if (!peers.is_suspected(voter)) {
@@ -59,6 +41,34 @@ void download_history_index(PeerClient& peers, replication::RepositoryId reposit
     } catch (const Error& error) {
       spdlog::debug("cannot copy {} from {}: {}", path.string(), voter.name, error.what());
     }
+  }
+}
+
+void send_file(RepositoryRegistry& repositories, std::string_view name, net::Request& request,
+               net::Response& response) {
+  const RepositoryPointer repository =
+      repositories.get_known_repository(request.get_unsigned_parameter("repository_id"));
+  std::optional<File> file = File::open_if_exists(
+      repository->get_history().get_file_path().parent_path() / name, OpenMode::read);
+  if (!file) {
+    throw Error(ErrorCode::not_found, "this node has saved no {}", name);
+  }
+  copy_stream(*file, response.start_stream(net::kBinaryContentType));
+}
+
+}  // namespace
+
+void register_history_index_routes(Router& router, RepositoryRegistry& repositories) {
+  for (const std::string_view name : kFileNames) {
+    router.add_route({"GET", fmt::format("{}{{repository_id}}/{}", kPeerRepositoriesPath, name),
+                      Access::member, std::bind_front(send_file, std::ref(repositories), name)});
+  }
+}
+
+void download_history_index(PeerClient& peers, replication::RepositoryId repository_id,
+                            const Path& path) {
+  for (const std::string_view name : kFileNames) {
+    download_file(peers, repository_id, path.parent_path() / name);
   }
 }
 

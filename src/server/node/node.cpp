@@ -259,7 +259,7 @@ void Node::register_routes() {
   forwarder_.register_routes(router_, repositories_);
   register_probe_routes(router_, readiness_, metrics_);
   register_segment_routes(router_, repositories_, receiver_);
-  register_history_index_route(router_, repositories_);
+  register_history_index_routes(router_, repositories_);
   register_drain_route(router_, replica_, borrowers_);
   register_upload_pack_routes(router_,
                               {repositories_, admission_, edge_cache_.get(), slice_caches_.trees});

@@ -36,7 +36,7 @@ Repository::Repository(const replication::RepositoryRecord& record, const Path& 
       store_(directory / "segments", record.hash_algorithm, caches,
              supplier.make_range_reader(record.id), objects_.make_duplicate_finder()),
       missing_segments_(store_, std::bind_front(&Repository::is_evictable, this)),
-      history_(std::make_unique<graph::HistoryIndex>(directory / "history-index")),
+      history_(std::make_unique<graph::HistoryIndex>(directory / graph::HistoryIndex::kFileName)),
       branches_(std::make_unique<BranchIndex>(*history_)) {}
 
 Repository::~Repository() = default;
