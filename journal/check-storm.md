@@ -2,6 +2,41 @@
 
 An independent check of bundles, transfer between hosts, the host store, the single pass and `weir clone --agent`, by a model that wrote none of them.
 
+## The promises
+
+| Promise | Result |
+|---|---|
+| A sync that exits with 0 has the commit's files, whatever a job, a kill, a full disk or a power loss has left | Broken in two ways, both fixed |
+| `--force` ends at the server's commit whatever the last job left | Broken in three ways by permissions, all fixed |
+| An unforced sync loses no save | Broken under a pause of 45 s, fixed but for one file on each thread |
+| `weir verify` exits with 8 only for damage | Broken, fixed |
+| No file changes before every byte has arrived | Held: no request was sent while an intent log of the same process existed |
+| A file that is mapped or has another hard link keeps its content | Held, but for a link that is made during the pass |
+| A damaged piece, a dead host or builder, a collection, an expiry and a full queue cost only time | Held |
+| A sync of a branch ends at the last acknowledged push or a later one | Held |
+| Stock Git commits, stashes and pushes in an agent's workspace | Held. `git gc` can fail after a kill, which is open |
+| Clients and nodes of 0.5.0 work during a rolling upgrade that ends with a site | Held |
+| Only readers of the repository get its pieces | No leak found by reading the routes, the signatures and the cache keys. Only the existing tests ran |
+
+## Method
+
+A checker outside the project ran 2 to 10 agents against three voters and an edge, with TLS and tokens, for 70 to 180 s at a time, at load averages near 200 on 32 cores. Each host had its own file system image, daemon and host store.
+A generator pushed edits, moves, swaps, copies, reverts, changes of type, attributes and profiles, merges and gaps of up to 120 commits, on about 1,500 files of up to 9 MiB.
+After each sync every file was compared with stock Git's checkout of that commit. About 5,000 syncs were checked, beside about 2,500 that a fault had interrupted.
+
+| Where | Faults and variations |
+|---|---|
+| A job | Altered files with their times restored; truncated, hard-linked, mapped, unreadable and replaced files; closed directories; 20 commands of Git, from `checkout` and `merge` to `gc --prune=now` |
+| The sync | A kill, a full disk, a pause or a power loss at a random call, then a sync to the same, an earlier or another commit and profile; with and without `--force`, `--no-flush`, a second copy, following and a mount |
+| The disk | ext4, XFS and overlayfs; cached and uncached files; before a power loss, the pages of a random 70% of the files were written back |
+| Hosts | Damaged and deleted pieces, deleted stores, killed and paused daemons; `weir.peerNetwork` and a declared site |
+| Nodes | Kills, pauses, damaged pieces, collections, a retention of 2 s, one running bulk request, SHA-256, the upgrade |
+
+Single runs covered submodules, a repository that was erased and created again between syncs, and 200 syncs and clones whose host had a flipped bit or a cut in every piece.
+The tests of checkouts, saves, crashes, filters, profiles, submodules and local work also ran with `--agent` added to their clones. Of 331, 13 failed, by their expectation of a stored blob or a full index, or by a known defect of Git's sparse index.
+
+Random faults did not find the power loss below, which needs a second fault. Reading did, and it also found the paused sync. Most of the other finds came from running the agents without root, and from mixing forced and unforced syncs.
+
 ## Finds
 
 ### A forced sync reported success with files of another commit
@@ -45,3 +80,19 @@ an unfiltered one, also by `weir verify --clean`. And a file with its blob's siz
 
 The size limit now holds only for files that the exact stamp covers. The stamp also has the checksum of the attributes alone, and if that differs every file is read once.
 Dropping the second shortcut altogether would hash each directory that an unforced sync has touched. `test_forced_sync_applies_the_driver_that_an_unforced_one_has_changed`.
+
+### `git gc` fails after a kill (open)
+
+A kill between the renames of a pack and of its index leaves the pack, and the `git gc` of Git 2.39 then fails. `weir` removes such a pack only after an hour, since it cannot tell it from one that a running Git is installing.
+Completing the installation from the staged index would close it for kills, and not for a full disk. `git-gc-fails-after-killed-sync`.
+
+## Leads
+
+| Lead | State |
+|---|---|
+| A job replaces `.gitattributes` by a named pipe. A forced sync that must run a clean filter then waits for ever, in `git hash-object` | Seen once, not fixed |
+| A job overwrites a file in place, and the power fails before its inode is written. No intent log shows that, so a forced sync trusts the old times, as Git does | By reading |
+| A base whose filter or encoding keeps its size, and whose blob is not stored, fails only in the pass, which then needs the network | By reading |
+| A host does not check the digest of a piece that it reads from its own daemon's directory, so damage to a record's kind could read as `expired` | By reading; the 200 runs did not hit it |
+| The sync after a kill completes the old checkout first, through packs, so a cancelled job costs an agent a second copy of that change | By reading; not timed |
+| More than 256 large files, a limit of 1,024 descriptors, Btrfs, partitions between hosts, and revocations under load | Not tried |
