@@ -80,6 +80,7 @@ void BlobTransfer::fetch_large_blobs() {
 }
 
 void BlobTransfer::receive_piece(ByteView records, Buffers& buffers, const PieceOptions& options) {
+  large_blobs_.release_buffers();  // run_downloads() has started the last large blob by now.
   std::vector<size_t> staged_indexes;
   const auto try_defer = [&](const ReceivedEntry& entry, std::optional<size_t> index) {
     const bool is_complete = index && (!options.is_chained || !entry.base_id ||

@@ -91,9 +91,12 @@ void EntrySpool::count_mapped_read(const Item& item) const {
   const std::scoped_lock lock(mutex_);
   mapped_read_bytes_ += item.byte_count;
   if (mapped_read_bytes_ > kMaxResidentPieceBytes) {
-    for (const MappedFile* piece : std::exchange(read_pieces_, {})) {
+    // Another thread may still be reading an entry, so each piece is released once more next time.
+    earlier_read_pieces_.insert(read_pieces_.begin(), read_pieces_.end());
+    for (const MappedFile* piece : earlier_read_pieces_) {
       release_mapped_pages(piece->get_data());
     }
+    earlier_read_pieces_ = std::exchange(read_pieces_, {});
     mapped_read_bytes_ = item.byte_count;
   }
   read_pieces_.insert(item.piece);

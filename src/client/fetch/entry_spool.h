@@ -86,6 +86,7 @@ class EntrySpool {
   absl::flat_hash_set<std::shared_ptr<const MappedFile>> pieces_;
   // Since their pages were last released.
   mutable absl::flat_hash_set<const MappedFile*> read_pieces_;
+  mutable absl::flat_hash_set<const MappedFile*> earlier_read_pieces_;  // Before that release.
   mutable uint64_t mapped_read_bytes_ = 0;
 };
 

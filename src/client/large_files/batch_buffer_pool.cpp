@@ -1,6 +1,7 @@
 #include "client/large_files/batch_buffer_pool.h"
 
 #include "git/chunking/chunk.h"
+#include "platform/memory_limit.h"
 
 namespace weir::client {
 
@@ -25,8 +26,13 @@ void BatchBufferPool::return_batch(ChunkCollector::Batch batch) {
 }
 
 void BatchBufferPool::clear() {
-  const std::scoped_lock lock(mutex_);
+  std::unique_lock lock(mutex_);
+  const bool had_batches = !batches_.empty();
   batches_.clear();
+  lock.unlock();
+  if (had_batches) {
+    release_free_memory();
+  }
 }
 
 }  // namespace weir::client

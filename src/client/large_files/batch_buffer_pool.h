@@ -16,6 +16,7 @@ class BatchBufferPool {
 
   ChunkCollector::Batch take_batch();
   void return_batch(ChunkCollector::Batch batch);
+  // Returns the memory of the unused buffers to the system.
   void clear();
 
  private:

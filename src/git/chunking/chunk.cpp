@@ -63,18 +63,37 @@ bool has_compressible_sample(ByteView content) {
   return equal_pair_count > random_pair_count * 5 / 4;
 }
 
+Bytes encode_stored_block_header(size_t block_size) {
+  const auto size = boost::endian::endian_reverse(static_cast<uint16_t>(block_size));
+  Bytes header;
+  Encoder encoder(header);
+  encoder.write_fixed<uint8_t>(0);
+  encoder.write_fixed<uint16_t>(size);
+  encoder.write_fixed<uint16_t>(~size);
+  return header;
+}
+
 void append_stored_blocks(Bytes& output, ByteView content) {
   output.reserve(output.size() + content.size() + kKibibyte);
   while (!content.empty()) {
     const ByteView block = content.substr(0, kMaxStoredBlockBytes);
-    const auto size = boost::endian::endian_reverse(static_cast<uint16_t>(block.size()));
-    Encoder encoder(output);
-    encoder.write_fixed<uint8_t>(0);
-    encoder.write_fixed<uint16_t>(size);
-    encoder.write_fixed<uint16_t>(~size);
-    encoder.write_raw(block);
+    output.append(encode_stored_block_header(block.size())).append(block);
     content.remove_prefix(block.size());
   }
+}
+
+// Returns false unless `encoded` is a result of append_stored_blocks() that fills `content`.
+bool try_copy_stored_blocks(ByteView encoded, MutableByteView content) {
+  while (!content.empty()) {
+    const size_t size = std::min(content.size(), kMaxStoredBlockBytes);
+    const Bytes header = encode_stored_block_header(size);
+    if (!encoded.starts_with(header) || encoded.copy(content.data(), size, header.size()) != size) {
+      return false;
+    }
+    encoded.remove_prefix(header.size() + size);
+    content = content.subspan(size);
+  }
+  return encoded.empty();
 }
 
 }  // namespace
@@ -93,6 +112,10 @@ void append_encoded_chunk(Bytes& output, ByteView content) {
 }
 
 bool try_decode_chunk(ByteView encoded, MutableByteView content) {
+  // libdeflate needs a copy with a final block, and most chunks of art are not compressed.
+  if (try_copy_stored_blocks(encoded, content)) {
+    return true;
+  }
   thread_local const std::unique_ptr<libdeflate_decompressor, void (*)(libdeflate_decompressor*)>
       decompressor(libdeflate_alloc_decompressor(), libdeflate_free_decompressor);
   thread_local Bytes stream;

@@ -68,6 +68,20 @@ TEST(Chunking, DecodingRejectsAWrongSizeAndTrailingBytes) {
   EXPECT_FALSE(try_decode_chunk(encoded, decoded));
 }
 
+TEST(Chunking, AnUncompressedChunkDecodesOnlyWhole) {
+  const Bytes content = generate_incompressible(1, 150'000);
+  Bytes encoded;
+  append_encoded_chunk(encoded, content);
+  ASSERT_GT(encoded.size(), content.size());
+  Bytes decoded(content.size(), '\0');
+  EXPECT_TRUE(try_decode_chunk(encoded, decoded));
+  EXPECT_TRUE(decoded == content);
+  EXPECT_FALSE(try_decode_chunk(encoded + "x", decoded));
+  EXPECT_FALSE(try_decode_chunk(ByteView(encoded).substr(0, encoded.size() - 1), decoded));
+  decoded.pop_back();
+  EXPECT_FALSE(try_decode_chunk(encoded, decoded));
+}
+
 TEST(Chunking, AChunkNeverHasTheIdOfAnObject) {
   EXPECT_NE(compute_chunk_id(HashAlgorithm::sha256, ByteView("blob 1\0a", 8)),
             hash_object(HashAlgorithm::sha256, ObjectType::blob, "a"));
