@@ -49,7 +49,7 @@ Keeping each guard from the inspection to the removal would save one more, and w
 ## The suite
 Its three loosened assertions are exact again: no command may warn, two tests remove their workspace, and the counts above.
 It ran its C++ part and then each Python test, with one `wineserver`. Four workers now share both, each with its own prefix.
-With twelve more tests it took 134, 135 and 134 s on five cores that other work also used; the earlier 243 to 296 s are from other runs, so this is no controlled comparison.
+With 13 more tests it took 134 to 138 s in four runs, on five cores that other work also used; the earlier 243 to 296 s are from other runs, so this is no controlled comparison.
 A process costs about 0.13 s of CPU time under Wine, 80% of it in the kernel. An empty font configuration changed nothing.
 
 ## Not tried, or left
