@@ -109,5 +109,13 @@ def test_monitor_of_a_large_workspace_stays_valid_across_a_sync(origin, newest_g
         assert get_status() == expected_status == by_old.get_git_status()
         workspace.run_weir("submit", "-m", "Everything", env=env)
         assert get_status() == [] == by_old.get_git_status()
+
+        # The monitor has no event for a removal that the user has made already.
+        origin.source.run("fetch", "-q", origin.url, "+main:main")
+        origin.commit({"src/main.c": None})
+        (workspace.path / "src/main.c").rename(workspace.path / "src/other.c")
+        assert get_status() == [" D src/main.c", "?? src/other.c"] == get_status()
+        workspace.run_weir("sync", env=env)
+        assert get_status() == ["?? src/"]
     finally:
         workspace.run("fsmonitor--daemon", "stop", check=False)

@@ -443,8 +443,13 @@ class Checkout {
     };
     // A file monitor tells Git of each directory in which a file was added or removed. In the other
     // cases a path can enter or leave the index while its file stays.
+    const auto is_reported = [&](const FileChange& change) {
+      return keeps_path(change) || (change.is_removal() ? change.disk_state != DiskState::absent
+                                                        : !change.has_new_content);
+    };
     const bool is_monitored = !index.format.file_monitor_token.empty() && !is_recovery_ &&
-                              !intent_.is_forced && !intent_.changes_sparse_state;
+                              !intent_.is_forced && !intent_.changes_sparse_state &&
+                              std::ranges::all_of(plan_.changes, is_reported);
     if (!is_monitored && (!std::ranges::all_of(plan_.changes, keeps_path) ||
                           index.records.size() != old_index_.records.size())) {
       index.format.invalidate_untracked_cache(index.algorithm);
