@@ -89,6 +89,13 @@ def test_submit_removes_an_ignored_file_that_was_untracked(origin):
     assert read(workspace, "tracked.tmp") == "ignored"
 
 
+def test_directory_that_replaces_a_file_is_listed_and_submitted(origin, workspace):
+    save(workspace, {HERO: None, f"{HERO}/layers/1": "new"})
+    assert workspace.get_json("status", "--no-totals")["new_files"] == [f"{HERO}/layers/1"]
+    workspace.run_weir("submit", "-m", "Text")
+    assert list_last_changes(origin) == [f"D\t{HERO}", f"A\t{HERO}/layers/1"]
+
+
 def test_brackets_in_a_name_select_no_other_file(origin):
     origin.commit({**FILES, "map[1]/a.psd": "v1", "map1/a.psd": "v1", "shot1.psd": "v1"})
     workspace = origin.clone()

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "client/store/git_command.h"
+#include "client/workspace/files/status_index.h"
 #include "client/workspace/index/index_spelling.h"
 #include "platform/capabilities.h"
 #include "util/algorithm.h"
@@ -36,10 +37,15 @@ StatusPaths run_status(const LocalRepository& repository, const std::vector<std:
   }
   // Only a scan of everything saves what it has learnt, which makes the next one faster. That would
   // run this hook, which may itself run `weir status`.
-  if (!pathspecs.empty() || repository.get_hooks().contains("post-index-change")) {
-    command.added_environment = {"GIT_OPTIONAL_LOCKS=0"};
+  std::optional<StatusIndex> index;
+  if (pathspecs.empty() && !repository.get_hooks().contains("post-index-change")) {
+    index.emplace(repository);
   }
+  command.added_environment = {index ? index->get_variable() : "GIT_OPTIONAL_LOCKS=0"};
   const Bytes output = run_git(repository.get_directory(), command);
+  if (index) {
+    index->install_result();
+  }
   constexpr size_t kPathOffset = 3;  // After two status letters and a space.
   StatusPaths paths;
   for (const absl::string_view line : absl::StrSplit(output, '\0', absl::SkipEmpty())) {
@@ -65,6 +71,12 @@ StatusPaths list_changed_paths(const LocalRepository& repository,
       run_status(repository, is_whole_tree ? std::vector<std::string>() : paths, !is_whole_tree);
   std::vector<std::string> directories;
   std::ranges::copy_if(changes.untracked, std::back_inserter(directories), is_directory_path);
+  // That status does not list a new directory which has the name of a file in the index.
+  for (const std::string& path : changes.tracked) {
+    if (try_get_entry_type(repository.get_directory().work_tree / path) == FileType::directory) {
+      directories.push_back(path + '/');
+    }
+  }
   if (is_whole_tree && !directories.empty()) {
     if (!fits_command_line(directories)) {
       directories.clear();
