@@ -13,6 +13,7 @@ from support.git import Git, find_git_program
 from support.mounts import MeteredOrigin
 from support.programs import make_environment
 from support.users import HERO
+from support.waiting import wait_until
 from support.workspaces import Workspace, make_submodule
 
 MEBIBYTE = 1 << 20
@@ -110,6 +111,60 @@ def test_remote_object_info_works_in_a_workspace(origin):
     workspace = Workspace(Git(find_git_program("newest")), origin.clone().path)
     request = f"remote-object-info origin {workspace.resolve_revision(f'HEAD^:{HERO}')}\n"
     assert workspace.get_output("cat-file", "--batch-command=%(objectsize)", stdin=request) == "4"
+
+
+def test_evict_frees_the_copies_of_committed_files_in_a_mount(origin, daemon):
+    origin.commit({".gitattributes": "*.txt eol=crlf\n*.psd lockable\n", HERO: "old"})
+    workspace = origin.clone("--virtual")
+    workspace.run_weir("edit", HERO)
+    freed_files = {name: make_content(name, MEBIBYTE) for name in (HERO, "new/directory/file")}
+    kept_names = ["edited", "staged", "open", "linked", "private", "lines.txt"]
+    files = freed_files | dict.fromkeys(kept_names, b"committed\r\n")
+    (workspace.path / "new/directory").mkdir(parents=True)
+    for name, content in files.items():
+        (workspace.path / name).write_bytes(content)
+    workspace.run_weir("submit", "-m", "Text")
+    for name in ("edited", "staged"):
+        files[name] = b"different\r\n"
+        (workspace.path / name).write_bytes(files[name])
+    workspace.run("add", "staged")
+    os.link(workspace.path / "linked", workspace.path / "untracked")
+    (workspace.path / "private").chmod(0o600)
+    inodes = {name: (workspace.path / name).stat().st_ino for name in kept_names}
+    copies = Path(workspace.get_output("rev-parse", "--absolute-git-dir"), "weir-virtual/files")
+
+    with open(workspace.path / "open", "ab") as open_file:
+        assert workspace.get_json("evict")["freed_bytes"] >= 2 * MEBIBYTE
+        open_file.write(b"more")
+    files["open"] += b"more"
+
+    assert {name: (workspace.path / name).read_bytes() for name in files} == files
+    assert {name: (workspace.path / name).stat().st_ino for name in kept_names} == inodes
+    assert workspace.get_git_status() == [" M edited", " M open", "M  staged", "?? untracked"]
+    workspace.run_weir("unmount")
+    run_weir("mount", workspace.path)
+    wait_until(lambda: all(path.stat().st_size < 1000 for path in copies.iterdir()), "no copy")
+    assert {name: (workspace.path / name).read_bytes() for name in files} == files
+
+
+def test_status_saves_the_index_and_leaves_no_lock_when_killed(origin):
+    origin.commit({".gitattributes": "edited filter=kill\n", "edited": "1", "touched": "1"})
+    workspace = origin.clone()
+    # Git compares the content of a racily clean file while it holds the lock.
+    future_times = (4_000_000_000, 4_000_000_000)
+    workspace.run("config", "core.trustCtime", "false")
+    os.utime(workspace.path / "edited", future_times)
+    os.utime(workspace.path / "touched", (1000, 1000))
+    workspace.run_weir("status")
+    assert "mtime: 1000:0" in workspace.get_output("ls-files", "--debug", "touched")
+    (workspace.path / "edited").write_text("2")
+    os.utime(workspace.path / "edited", future_times)
+    is_status = "grep -qa unormal /proc/$PPID/cmdline"
+    is_locked = 'find .git -name "index*.lock" | grep -q .'
+    command = f"{is_status} && {is_locked} && kill -9 $PPID; cat"
+    workspace.run("config", "filter.kill.clean", command)
+    assert "cannot list the new files" in workspace.run_weir("status").stderr
+    assert not (workspace.path / ".git/index.lock").exists()
 
 
 def test_change_of_metadata_in_a_mount_downloads_nothing(metered_origin, daemon):

@@ -120,7 +120,8 @@ class TreeSwitch {
   }
 
   // The caller holds Git's index lock.
-  proto::SwitchResponse run(CleanMode clean_mode) {
+  proto::SwitchResponse run(const CheckoutOptions& options) {
+    request_.set_releases_local_files(options.min_released_bytes && !intent_.is_forced);
     flush_mapped_files(repository_.get_directory().work_tree);
     check_no_mount_changed();
     carry_index();
@@ -136,13 +137,25 @@ class TreeSwitch {
         throw Error(ErrorCode::conflict, "nothing was changed, because {} keeps changing",
                     quote_text(response.undecided(0).change().path()));
       }
-      decide_paths(response, clean_mode);
+      if (request_.releases_local_files()) {
+        decide_releases(response, *options.min_released_bytes);
+      }
+      decide_paths(response, options.clean_mode);
     }
   }
 
   CheckoutResult get_result() const {
-    return {intent_.old_head,          intent_.new_head,          intent_.sparse,
-            comparison_.written_count, comparison_.removed_count, converted_.get_written_count()};
+    uint64_t released_bytes = 0;
+    for (const auto& [path, size] : released_sizes_) {
+      released_bytes += size;
+    }
+    return {intent_.old_head,
+            intent_.new_head,
+            intent_.sparse,
+            comparison_.written_count,
+            comparison_.removed_count,
+            converted_.get_written_count(),
+            released_bytes};
   }
 
  private:
@@ -270,6 +283,42 @@ class TreeSwitch {
       }
       throw;
     }
+  }
+
+  // Decides the paths that the switch does not change, and removes them from `response`. The mount
+  // asks again about a file that is written after it has listed that file here.
+  void decide_releases(proto::SwitchResponse& response, uint64_t min_size_bytes) {
+    const WriterSnapshot writers;
+    google::protobuf::RepeatedPtrField<proto::LocalPath> others;
+    for (const proto::LocalPath& local : response.undecided()) {
+      const std::string& path = local.change().path();
+      const auto version = decode_version(local.change().new_file());
+      if (!version || version != decode_version(local.change().old_file()) ||
+          !local.has_local_file()) {
+        *others.Add() = local;
+        continue;
+      }
+      const auto status = local_files_.get_status(local.local_file().c_str());
+      // A file that has changed since an earlier decision stays, so that the switch ends.
+      if (released_sizes_.erase(path) == 0 && status && status->size >= min_size_bytes &&
+          is_copy_of_blob(local, *status, version->id) && !directory_.is_in_use(path, writers)) {
+        released_sizes_[path] = status->size;
+        *request_.add_discarded() = local;
+      } else {
+        request_.add_kept_paths(path);
+      }
+    }
+    response.mutable_undecided()->Swap(&others);
+  }
+
+  // Whether the local file has the bytes of the blob, and a checkout would write those too.
+  bool is_copy_of_blob(const proto::LocalPath& local, const FileStatus& status,
+                       const git::ObjectId& id) const {
+    const std::string& path = local.change().path();
+    const Attributes& attributes = converted_.get_attributes();
+    return has_stored_bytes({local_files_, path, local.local_file().c_str(), status}, id) &&
+           (!attributes.get_conversion(path).may_change_blob() ||
+            has_content(FileComparator(directory_, attributes, ContentMatch::exact), local, id));
   }
 
   // A forced switch keeps a file that is already right, so that builds need not repeat. Unless it
@@ -400,6 +449,7 @@ class TreeSwitch {
   const TreeComparison comparison_;
   ConvertedFiles converted_;
   proto::SwitchRequest request_;
+  std::map<std::string, uint64_t> released_sizes_;  // By path.
 };
 
 // A forced switch starts from the mounted tree, since Git can commit an invalid one.
@@ -479,7 +529,7 @@ CheckoutResult VirtualWorkingTree::check_out(const CheckoutTarget& target,
     check_state_unchanged(repository_, intent, sparse_settings);
     flush_git_writes(directory);
     add_mounted_commit(repository_, *target.head.commit);
-    response = tree_switch.run(options.clean_mode);
+    response = tree_switch.run(options);
     if (options.is_forced) {
       discard_operations_in_progress(directory);
     }

@@ -27,6 +27,9 @@ struct CheckoutOptions {
   std::optional<uint64_t> initial_dirty_bytes;
   // No other program uses the directory, as the hidden one of a clone, so no save is protected.
   bool is_private = false;
+  // If set, a mount that is not forced frees its copies of the unmodified files of at least this
+  // size. Real files ignore it.
+  std::optional<uint64_t> min_released_bytes;
 };
 
 struct CheckoutResult {
@@ -36,6 +39,7 @@ struct CheckoutResult {
   uint64_t written_count = 0;
   uint64_t removed_count = 0;
   uint64_t fetched_blob_count = 0;
+  uint64_t released_bytes = 0;  // See CheckoutOptions::min_released_bytes.
   // If the checkout has cleaned: at least the gitlinks whose directories have files.
   std::vector<std::string> gitlink_paths;
 };

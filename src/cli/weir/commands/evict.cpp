@@ -3,6 +3,7 @@
 #include "cli/weir/commands.h"
 #include "cli/weir/reports.h"
 #include "client/commands/maintenance.h"
+#include "client/commands/mounted_copies.h"
 #include "client/commands/workspace_lock.h"
 #include "util/text.h"
 
@@ -20,7 +21,11 @@ void run_evict(const client::EvictOptions& options, Console& console) {
   client::LocalRepository repository = client::LocalRepository::discover();
   client::ObjectFetcher fetcher(repository, console.get_progress());
   const client::WorkspaceLock lock(repository, fetcher);
-  const client::EvictResult result = client::evict(repository, fetcher, options);
+  client::EvictResult result = client::evict(repository, fetcher, options);
+  if (!options.is_dry_run) {
+    result.freed_bytes +=
+        client::release_mounted_copies(repository, fetcher, options.min_blob_bytes);
+  }
   const std::string blobs = fmt::format("{} ({})", format_count(result.blob_count, "blob"),
                                         format_byte_count(result.content_bytes));
   console.print_result({{"blobs", result.blob_count},

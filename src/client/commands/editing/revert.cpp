@@ -27,9 +27,7 @@ namespace {
 void check_no_writer(const WorkingDirectory& tree, const std::vector<std::string>& paths) {
   const WriterSnapshot writers;
   for (const std::string& path : paths) {
-    const std::optional<Directory> parent = tree.root.open_below(get_parent_prefix(path));
-    if (parent && WriteGuard(*parent, std::string(get_base_name(path)), tree.lease_support, writers)
-                      .is_in_use()) {
+    if (tree.is_in_use(path, writers)) {
       throw Error(ErrorCode::conflict, "nothing was changed, because another program has {} {}",
                   quote_text(path), WriteGuard::describe_use());
     }

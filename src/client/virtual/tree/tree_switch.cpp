@@ -134,6 +134,7 @@ class SwitchPlanner {
         old_selection_(SelectedTree::decode(request.old_selection())),
         new_selection_(SelectedTree::decode(request.checkout().selection())),
         is_forced_(request.is_forced()),
+        releases_local_files_(request.releases_local_files()),
         kept_(request.kept_paths().begin(), request.kept_paths().end()),
         time_(time) {
     for (const proto::LocalPath& local : request.discarded()) {
@@ -296,6 +297,9 @@ class SwitchPlanner {
     if (is_discarded(entry)) {
       return replace_name(entry);
     }
+    if (releases_local_files_ && is_releasable(entry)) {
+      return ask_caller(entry);
+    }
     if (!writes_file(entry) && !entry.removes_file()) {
       return create_directory(entry).is_present ? ask_caller(entry) : keep_name(entry);
     }
@@ -312,6 +316,15 @@ class SwitchPlanner {
     return entry.has_version(entry.old_file) || (is_forced_ && entry.removes_file())
                ? replace_name(entry)
                : ask_caller(entry);
+  }
+
+  // Whether the source's entry could stand in for a local file, if their bytes are equal.
+  bool is_releasable(const Name& entry) const {
+    const VirtualNode* node = entry.node;
+    return node != nullptr && node->has_local_file() && node->links.size() == 1 &&
+           S_ISREG(entry.new_file.mode) && entry.old_file == entry.new_file &&
+           entry.new_file == entry.new_source && !kept_.contains(entry.path) &&
+           node->mode == nodes_.get_checkout_mode(policy_, entry.path, entry.new_file.mode);
   }
 
   SwitchResult plan_absent_name(const Name& entry) {
@@ -571,6 +584,7 @@ class SwitchPlanner {
   const SelectedTree old_selection_;
   const SelectedTree new_selection_;
   const bool is_forced_;
+  const bool releases_local_files_;
   const absl::flat_hash_set<std::string> kept_;
   const FileTime time_;
   const Clock::time_point start_ = Clock::now();

@@ -2,6 +2,7 @@
 
 #include "client/store/paths.h"
 #include "platform/file_status.h"
+#include "platform/write_guard.h"
 #include "util/text.h"
 
 namespace weir::client {
@@ -68,6 +69,12 @@ bool WorkingDirectory::matches_mode(uint32_t mode, const FileStatus& status) con
   const bool is_executable = status.is_executable();
   return status.is_regular_file() &&
          (!trusts_executable_bit || is_executable == (mode == git::kModeExecutable));
+}
+
+bool WorkingDirectory::is_in_use(std::string_view path, const WriterSnapshot& writers) const {
+  const std::optional<Directory> parent = root.open_below(get_parent_prefix(path));
+  return parent &&
+         WriteGuard(*parent, std::string(get_base_name(path)), lease_support, writers).is_in_use();
 }
 
 Attributes WorkingDirectory::get_checkin_attributes(const EncodedIndex& index) const {

@@ -4,6 +4,7 @@
 #include "client/workspace/attributes/attributes.h"
 #include "client/workspace/attributes/filter_drivers.h"
 #include "platform/directory.h"
+#include "platform/writer_snapshot.h"
 
 namespace weir::client {
 
@@ -22,6 +23,9 @@ struct WorkingDirectory {
 
   // Whether a file with `status` has the type and permissions of the tree entry mode `mode`.
   bool matches_mode(uint32_t mode, const FileStatus& status) const;
+
+  // As WriteGuard::is_in_use(), for the entry at `path`.
+  bool is_in_use(std::string_view path, const WriterSnapshot& writers) const;
 
   // The attributes by which Git compares and stages files: a .gitattributes file in the working
   // tree overrides that of `index`. This object and the indexes must outlive the results.
