@@ -4,18 +4,19 @@ import json
 import random
 import re
 import resource
+import shutil
 
 from support import run_command, run_weir
-from support.programs import PROJECT_ROOT
+from support.programs import PROJECT_ROOT, make_environment
 from support.random_history import generate_history
 from support.secure_cluster import SecureCluster
 
 SCRIPT = PROJECT_ROOT / "scripts" / "import-repository"
 
 
-def run_import(cluster, source, name, *options, check=True):
+def run_import(cluster, source, name, *options, **run_options):
     arguments = ["--url", cluster.nodes[0].url, "--json", "import", *options, source.path, name]
-    return run_weir("admin", *arguments, check=check)
+    return run_weir("admin", *arguments, **run_options)
 
 
 def test_an_interrupted_import_continues_and_ends_with_the_refs_of_the_source(
@@ -162,3 +163,18 @@ def test_an_incomplete_source_is_refused_and_deletes_nothing(git, cluster, repos
         result = run_import(cluster, other_source, repository, "--mirror", check=False)
         assert result.returncode != 0 and message in result.stdout + result.stderr
         assert git.list_remote_refs(url) == expected
+
+
+def test_a_late_push_of_a_killed_import_is_no_failure(git, cluster, repository, tmp_path):
+    source, url = git.init(tmp_path / "source"), cluster.get_url(repository)
+    tip, program = source.commit_files({"file": "first"}), shutil.which("git")
+    push = f"{program} -C {source.path} push -q {url} main main:refs/import/step-{tip} </dev/null"
+    wrapper = tmp_path / "git"
+    wrapper.write_text(
+        f'#!/bin/sh\ncase "$*" in *pack-objects*) env -u GIT_OBJECT_DIRECTORY {push};; esac\n'
+        f'exec {program} "$@"\n'
+    )
+    wrapper.chmod(0o755)
+    env = {"PATH": f"{tmp_path}:{make_environment()['PATH']}"}
+    run_import(cluster, source, repository, "--commits-per-step", "1", env=env)
+    assert git.list_remote_refs(url) == {"refs/heads/main": tip}

@@ -210,6 +210,7 @@ class Import {
     const std::vector<ObjectId> new_ids = list_new_ids(updates);
     if (new_ids.empty()) {
       send_push(updates, [](const File& /*output*/) {});
+      accept_equal_values(updates);
       return;
     }
     const ObjectRange range{new_ids, stored_ids_};
@@ -217,9 +218,27 @@ class Import {
     send_push(updates, [&](const File& output) {
       source_.write_history_pack(range, kMinLargeBlobBytes, output);
     });
+    accept_equal_values(updates);
     for (const RefPush& update : updates) {
       if (update.status == PushStatus::updated) {
         stored_ids_.push_back(update.new_id);
+      }
+    }
+  }
+
+  // The last push of a killed import may take effect after this one has listed the refs.
+  void accept_equal_values(std::span<RefPush> updates) {
+    std::optional<wire::RefList> refs;
+    for (RefPush& update : updates) {
+      if (update.status == PushStatus::updated) {
+        continue;
+      }
+      if (!refs) {
+        refs = remote_.list_refs({});
+      }
+      const wire::Ref* ref = refs->find(update.name);
+      if ((ref != nullptr ? ref->id : zero_id_) == update.new_id) {
+        update.status = PushStatus::updated;
       }
     }
   }
