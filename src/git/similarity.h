@@ -21,7 +21,7 @@ class ContentSignature {
 
  private:
   uint64_t size_;
-  absl::flat_hash_map<uint64_t, uint64_t> byte_counts_;  // By the hash of a fragment.
+  absl::flat_hash_map<uint32_t, uint64_t> byte_counts_;  // By the hash of a fragment.
 };
 
 }  // namespace weir::git

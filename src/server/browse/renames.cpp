@@ -36,12 +36,28 @@ struct SourceMatch {
   bool is_namesake = false;
   int score = 0;
 
-  // The better match is less.
-  bool operator<(const SourceMatch& other) const {
-    return std::tie(other.score, other.is_namesake, source.path) <
-           std::tie(score, is_namesake, other.source.path);
+  bool is_better_than(const SourceMatch& other) const {
+    return std::pair(score, is_namesake) > std::pair(other.score, other.is_namesake);
   }
 };
+
+// Returns the best few of `matches` that are similar enough, best first. As in Git, each match in
+// the order of the paths takes the slot of the worst so far, and the slots order equal matches.
+std::vector<SourceMatch> rank_matches(std::vector<SourceMatch> matches) {
+  std::ranges::sort(matches, {}, [](const SourceMatch& match) -> const std::string& {
+    return match.source.path;
+  });
+  std::vector<SourceMatch> slots(kRankedMatchCount);
+  for (SourceMatch& match : matches) {
+    SourceMatch& worst = *std::ranges::max_element(slots, &SourceMatch::is_better_than);
+    if (match.is_better_than(worst)) {
+      worst = std::move(match);
+    }
+  }
+  std::erase_if(slots, [](const SourceMatch& match) { return match.score < kMinScore; });
+  std::ranges::stable_sort(slots, &SourceMatch::is_better_than);
+  return slots;
+}
 
 // Files that may be the source.
 class CandidateList {
@@ -58,7 +74,7 @@ class CandidateList {
 
   bool is_empty() const { return ids_.empty(); }
 
-  // Adds the files that are similar to `target` to the sorted `matches`.
+  // Adds each file to `matches`, with its similarity to `target`.
   void compare_files(const RevisionReader& revision, const git::ContentSignature& target,
                      std::vector<SourceMatch>& matches) const {
     revision.prefetch_blobs(ids_);
@@ -66,11 +82,9 @@ class CandidateList {
       CancellationCheck::throw_if_cancelled();
       const double similarity = target.compute_similarity(
           git::ContentSignature(revision.get_objects().read(ids_[index], git::ObjectType::blob)));
-      if (const auto score = static_cast<int>(similarity * kMaxScore); score >= kMinScore) {
-        matches.push_back({files_[index].source, files_[index].is_namesake, score});
-      }
+      matches.push_back(files_[index]);
+      matches.back().score = static_cast<int>(similarity * kMaxScore);
     }
-    std::ranges::sort(matches, std::less());
   }
 
  private:
@@ -109,7 +123,8 @@ class SourceSearch {
     if (entry.id == version_.id && (are_files || entry.mode == version_.mode)) {
       SourceMatch match{.source = {std::string(path), is_copy},
                         .score = (is_copy ? 0 : 1) + (is_namesake ? 1 : 0)};
-      if (!equal_file_ || match < *equal_file_) {
+      if (!equal_file_ || match.is_better_than(*equal_file_) ||
+          (match.score == equal_file_->score && path < equal_file_->source.path)) {
         equal_file_ = std::move(match);
       }
     } else if (!equal_file_ && are_files && size_ > 0 && size_ <= kMaxComparedFileBytes) {
@@ -179,11 +194,13 @@ class SourceSearch {
         revision_.get_objects().read(version_.id, git::ObjectType::blob));
     std::vector<SourceMatch> matches;
     removed_namesakes_.compare_files(revision_, target, matches);
-    if (finds_copies_ || matches.empty() || matches.front().score < kMinNamesakeScore) {
+    if (finds_copies_ || std::ranges::none_of(matches, [](const SourceMatch& match) {
+          return match.score >= kMinNamesakeScore;
+        })) {
       removed_others_.compare_files(revision_, target, matches);
       kept_files_.compare_files(revision_, target, matches);
     }
-    matches.resize(std::min(matches.size(), kRankedMatchCount));
+    matches = rank_matches(std::move(matches));
     std::ranges::stable_partition(matches,
                                   [](const SourceMatch& match) { return !match.source.is_copy; });
     return matches.empty() ? std::nullopt : std::optional(matches.front().source);
