@@ -83,3 +83,33 @@ sent 103 MB: 96.9 to the first, and 0.9, 0.9 and 4.6 to the others, for their ow
 - A limit on builds that waits when a thread resumes can deadlock on the record cache's lock. A resumed build takes its slot at once, as admission does.
 - Reusing a branch's whole pieces for its merge fails as soon as the trunk has changed one file of each. So deltas are also reused from the record cache, and every voter computes them at the push.
 - [Trees in bundles](tree-bundles.md) continues this entry, with the digests' removal, longer snapshots and lists of mid-sized blobs. The tracker's cost with thousands of those blobs is not measured.
+
+## The nodes' cost, measured again
+Light agents and TLS, with the nodes on two cores, at a load average of 75 to 250. Cells are server CPU-ms for each agent, and include the idle cost.
+
+**Small pieces are not worth a copy.** The earlier figures for profile agents were of one voter. With three, 1,000 agents of `studio` with `tree:0` and distinct bases cost 35 ms each in a first storm, and not 15.
+The median inlined piece has 4 KB, and a voter asked its owner for two of three. Hundreds of plans did so at once on eight threads each, so the voters opened about three TLS connections to each other for each agent.
+Slow owners then timed out, and most pieces were built twice anyway. Now a voter builds an inlined piece of up to 64 KiB itself.
+
+| One first storm each | This machine's OpenSSL configuration, with P-384 | OpenSSL's default, X25519 |
+|---|---|---|
+| Three voters, which copy small pieces | 35.5 | 39.0 |
+| **Three voters, which build them** | **25.2** | **21.0** |
+| One voter | 14.7 | 10.3 |
+
+The target of 10 ms is missed. Each of three voters cuts the same intervals for a third of the agents, and their idle cost is 2.5 ms of it. Cuts have 16% of the samples, builds 16% and deflate 10%.
+One voter's storm has no single cost but the key exchange. An edge still copies every piece, with as many connections.
+
+**A merge ten times the cache.** `full`, whose merge has 96 MB of pieces, with 24 whole-tree agents and one voter, in two alternating pairs. The ratio is 0.85 to 1.15, against a target of 1.3.
+
+| `cache.slices` | First storm, with the builds | Repeated |
+|---|---|---|
+| 1 GiB | 346, 329 | 199, 190 |
+| 10 MiB | 292, 325 | 206, 219 |
+
+**A shallow agent of stock Git** receives 31 MB. It cost 99 ms in a first storm of 40, 84 in one of 200, and 70 in a repeated one, with [one system call for many TLS records](admission.md#one-system-call-for-many-tls-records).
+The target of 80 is missed in a first storm. libcrypto has 37 to 43% of the samples: the pack's SHA-1 and the cipher.
+
+**Art.** In the storm of 200 machines a voter used 44 CPU-s during the download, so I suspected that the push had not built the pieces. It had. With `art` at 2 GiB, three voters built 203 MB in the 10 s after the branch's push, for 4 CPU-s,
+and 1 MB during the first sync. That sync cost them 0.84 CPU-s for 386 MB of pieces and chunks, and later ones 0.71 and 0.88. At that rate the storm's 2.3 GB are 5 CPU-s over all voters.
+The rest is the 10% of eight cores that a voter shows in every storm with a site, whatever its bytes, and is probably the benchmark's polls and pushes. Chunks are sent as they are stored, so they need no bundle.

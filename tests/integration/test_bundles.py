@@ -115,6 +115,15 @@ def test_the_smallest_pieces_come_with_the_plan(cluster, source):
         assert list(plan.inlined_by_key) == plan.keys[:3]
 
 
+def test_a_voter_builds_the_small_pieces_that_it_inlines(start_cluster, source):
+    cluster = start_cluster(edges=1)
+    for client in publish(source, cluster):
+        plan = client.request_plan("old~4", "merge", max_inlined_bytes=200_000)
+        assert len(plan.inlined_by_key) == 3
+    assert [voter.get_metric(BUILT_PIECES) for voter in cluster.voters] == [3, 3, 3]
+    assert cluster.edges[0].get_metric(BUILT_PIECES) == 0
+
+
 def test_a_move_whose_shared_bundles_are_too_large_gets_one_of_its_own(cluster, source):
     client = publish(source, cluster)[0]
     assert len(client.check_move("old~8", "old~2").keys) == 4

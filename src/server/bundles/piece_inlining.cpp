@@ -12,6 +12,8 @@ namespace {
 // The pieces that one request loads at once. Most loads are waits for other nodes.
 constexpr size_t kLoadThreadCount = 8;
 constexpr uint64_t kMaxInlinedBytes = kMebibyte;
+// A voter builds a piece of up to this estimated size for less than a request to its owner costs.
+constexpr uint64_t kMaxSmallPieceBytes = 64 * kKibibyte;
 
 // As for a piece of deltas or of compressed text.
 uint64_t estimate_size(const wire::BundlePiece& piece) {
@@ -38,9 +40,11 @@ std::vector<size_t> list_smallest_pieces(const wire::BundlePlan& plan, uint64_t 
 
 // The client learns of a piece that cannot be built when it asks for that piece.
 std::optional<PieceContent> try_get_piece(PieceSupplier& supplier, Repository& repository,
-                                          const Bytes& key) {
+                                          const wire::BundlePiece& planned) {
   try {
-    return supplier.get_piece(ServablePiece::open(repository, key));
+    ServablePiece piece = ServablePiece::open(repository, planned.key);
+    piece.is_small = estimate_size(planned) <= kMaxSmallPieceBytes;
+    return supplier.get_piece(piece);
   } catch (const Error& error) {
     if (error.get_code() != ErrorCode::not_found && error.get_code() != ErrorCode::expired) {
       throw;
@@ -68,7 +72,7 @@ uint64_t inline_pieces(PieceSupplier& supplier, Repository& repository,
     const BlockingScope blocking;
     run_on_threads(missing.size(), kLoadThreadCount, [&](size_t task) {
       const size_t index = missing[task];
-      loaded.at(index) = try_get_piece(supplier, repository, plan.pieces[index].key);
+      loaded.at(index) = try_get_piece(supplier, repository, plan.pieces[index]);
     });
   }
 
@@ -85,7 +89,7 @@ uint64_t inline_pieces(PieceSupplier& supplier, Repository& repository,
       continue;
     }
     const std::optional<PieceContent> content =
-        loaded.contains(index) ? loaded.at(index) : try_get_piece(supplier, repository, piece.key);
+        loaded.contains(index) ? loaded.at(index) : try_get_piece(supplier, repository, piece);
     if (content && inlined_bytes + content->get_size() <= limit_bytes) {
       MemorySink sink(piece.inlined);
       content->write_to(sink);

@@ -65,7 +65,7 @@ bool PieceSupplier::is_owner(ByteView key) const {
 }
 
 PieceContent PieceSupplier::load_piece(const ServablePiece& request) {
-  const auto& [repository, key, parsed_key, reader] = request;
+  const auto& [repository, key, parsed_key, reader, is_small] = request;
   std::optional<PieceContent> content = store_.find_piece(repository.get_id(), key);
   if (content) {
     return std::move(*content);
@@ -76,7 +76,8 @@ PieceContent PieceSupplier::load_piece(const ServablePiece& request) {
                ? std::vector<ChangedBlob>()
                : request.parsed_key.list_blobs(request.reader, differ);
   };
-  if (!caches_.filler.prefers_stored_entries(repository, reader, list_blobs)) {
+  if ((!is_small || peers_.is_edge()) &&
+      !caches_.filler.prefers_stored_entries(repository, reader, list_blobs)) {
     content = try_copy_piece(repository, key);
   }
   if (!content) {

@@ -19,6 +19,7 @@ struct ServablePiece {
   Bytes key;
   PieceKey parsed_key;
   storage::ObjectReader reader;
+  bool is_small = false;  // If set, a voter builds it, whichever voter owns it.
 };
 
 // Gets the pieces of bundles: from this node's store, from the node that builds them, or by
@@ -26,7 +27,7 @@ struct ServablePiece {
 //
 // The voter that ranks highest for a piece's affinity builds it. A voter asks only voters that rank
 // above it, and an edge only a higher edge or voters, so requests cannot form a cycle. If none of
-// them supplies the piece, this node builds it.
+// them supplies the piece, this node builds it. So does a voter that inlines a small piece.
 class PieceSupplier {
  public:
   // The arguments must outlive the supplier.
