@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "platform/file.h"
+#include "util/error.h"
 #include "util/text.h"
 
 namespace weir {
@@ -14,9 +15,13 @@ size_t get_machine_core_count() {
 
 // The fourth field is "RUNNABLE/ALL".
 size_t count_runnable_threads() {
-  const std::vector<std::string> fields =
-      absl::StrSplit(read_file_if_exists("/proc/loadavg").value_or(""), absl::ByAnyChar(" /"));
-  return fields.size() < 4 ? 0 : parse_unsigned(fields[3]).value_or(0);
+  try {
+    const std::vector<std::string> fields =
+        absl::StrSplit(read_file("/proc/loadavg"), absl::ByAnyChar(" /"));
+    return fields.size() < 4 ? 0 : parse_unsigned(fields[3]).value_or(0);
+  } catch (const Error&) {
+    return 0;
+  }
 }
 
 }  // namespace weir
