@@ -6,11 +6,11 @@ An independent check of bundles, transfer between hosts, the host store, the sin
 
 | Promise | Result |
 |---|---|
-| A sync that exits with 0 has the commit's files, whatever a job, a kill, a full disk or a power loss has left | Broken in two ways, both fixed |
+| A sync that exits with 0 has the commit's files, whatever a job, a kill, a full disk or a power loss has left | Broken in three ways. Two are fixed, and a job's own write before a power loss is open |
 | `--force` ends at the server's commit whatever the last job left | Broken in three ways by permissions, all fixed |
 | An unforced sync loses no save | Broken under a pause of 45 s, fixed but for one file on each thread |
 | `weir verify` exits with 8 only for damage | Broken, fixed |
-| No file changes before every byte has arrived | Held: no request was sent while an intent log of the same process existed |
+| No file changes before every byte has arrived | Held: in two runs with altered bases, no request was sent while an intent log of the same process existed |
 | A file that is mapped or has another hard link keeps its content | Held, but for a link that is made during the pass |
 | A damaged piece, a dead host or builder, a collection, an expiry and a full queue cost only time | Held |
 | A sync of a branch ends at the last acknowledged push or a later one | Held |
@@ -22,7 +22,7 @@ An independent check of bundles, transfer between hosts, the host store, the sin
 
 A checker outside the project ran 2 to 10 agents against three voters and an edge, with TLS and tokens, for 70 to 180 s at a time, at load averages near 200 on 32 cores. Each host had its own file system image, daemon and host store.
 A generator pushed edits, moves, swaps, copies, reverts, changes of type, attributes and profiles, merges and gaps of up to 120 commits, on about 1,500 files of up to 9 MiB.
-After each sync every file was compared with stock Git's checkout of that commit. About 5,000 syncs were checked, beside about 2,500 that a fault had interrupted.
+After each sync every file was compared with stock Git's checkout of that commit. About 7,000 syncs were checked, beside about 2,500 that a fault had interrupted.
 
 | Where | Faults and variations |
 |---|---|
@@ -32,10 +32,10 @@ After each sync every file was compared with stock Git's checkout of that commit
 | Hosts | Damaged and deleted pieces, deleted stores, killed and paused daemons; `weir.peerNetwork` and a declared site |
 | Nodes | Kills, pauses, damaged pieces, collections, a retention of 2 s, one running bulk request, SHA-256, the upgrade |
 
-Single runs covered submodules, a repository that was erased and created again between syncs, and 200 syncs and clones whose host had a flipped bit or a cut in every piece.
+Single runs covered submodules, 262 large files under a limit of 1,024 descriptors, a repository that was erased and created again between syncs, and 200 syncs and clones whose host had a flipped bit or a cut in every piece.
 The tests of checkouts, saves, crashes, filters, profiles, submodules and local work also ran with `--agent` added to their clones. Of 331, 13 failed, by their expectation of a stored blob or a full index, or by a known defect of Git's sparse index.
 
-Random faults did not find the power loss below, which needs a second fault. Reading did, and it also found the paused sync. Most of the other finds came from running the agents without root, and from mixing forced and unforced syncs.
+Random faults did not find the first bug below, which needs a second fault. Reading did, and it also found the paused sync. Most of the other finds came from running the agents without root, and from mixing forced and unforced syncs.
 
 ## Finds
 
@@ -81,6 +81,16 @@ an unfiltered one, also by `weir verify --clean`. And a file with its blob's siz
 The size limit now holds only for files that the exact stamp covers. The stamp also has the checksum of the attributes alone, and if that differs every file is read once.
 Dropping the second shortcut altogether would hash each directory that an unforced sync has touched. `test_forced_sync_applies_the_driver_that_an_unforced_one_has_changed`.
 
+### A forced sync keeps what a job wrote just before a power loss (open)
+
+The same state as in the first find, but written by the job, so no intent log shows it. The checker hit it on XFS, with an overwrite and a truncation, and `fdatasync` gives it at will on ext4.
+Nothing in the workspace tells an unclean shutdown from a clean one. The only fix that we see is to hash every file in the first forced sync of each boot, which agents that start from an image would pay for in every job.
+It was not built. `weir verify` finds the file. `forced-sync-misses-overwrite-before-power-loss`.
+
+### A sync aborted without a free descriptor
+
+With 262 large files under a limit of 256 descriptors, the piece scheduler's read of `/proc/loadavg` threw on a worker thread, which ended the process with SIGABRT. That read now gives 0.
+
 ### `git gc` fails after a kill (open)
 
 A kill between the renames of a pack and of its index leaves the pack, and the `git gc` of Git 2.39 then fails. `weir` removes such a pack only after an hour, since it cannot tell it from one that a running Git is installing.
@@ -91,8 +101,7 @@ Completing the installation from the staged index would close it for kills, and 
 | Lead | State |
 |---|---|
 | A job replaces `.gitattributes` by a named pipe. A forced sync that must run a clean filter then waits for ever, in `git hash-object` | Seen once, not fixed |
-| A job overwrites a file in place, and the power fails before its inode is written. No intent log shows that, so a forced sync trusts the old times, as Git does | By reading |
 | A base whose filter or encoding keeps its size, and whose blob is not stored, fails only in the pass, which then needs the network | By reading |
 | A host does not check the digest of a piece that it reads from its own daemon's directory, so damage to a record's kind could read as `expired` | By reading; the 200 runs did not hit it |
 | The sync after a kill completes the old checkout first, through packs, so a cancelled job costs an agent a second copy of that change | By reading; not timed |
-| More than 256 large files, a limit of 1,024 descriptors, Btrfs, partitions between hosts, and revocations under load | Not tried |
+| Btrfs, partitions between hosts, and revocations under load | Not tried |
