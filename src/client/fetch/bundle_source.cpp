@@ -9,7 +9,9 @@
 namespace weir::client {
 namespace {
 
-// Fewer blobs are requested by id at once, which saves the plan's round trip.
+// Fewer blobs are requested by id at once, which saves the plan's round trip. Where hosts serve
+// each other there is always a plan, since only that tells which of a few blobs are large enough to
+// share.
 constexpr size_t kMinBlobsForPlan = 128;
 // Shared bundles also hold intermediate versions, which are mostly short deltas. A node plans a
 // bundle for this client alone if they hold more than this many blobs for each requested one.
@@ -178,14 +180,16 @@ class BundleSource final : public BlobSource {
   void supply_blobs(BlobTransfer& transfer) override {
     const BlobRequest& request = transfer.get_request();
     const size_t pending_count = transfer.get_blobs().list_pending().size();
-    if (pending_count < kMinBlobsForPlan) {
+    const bool is_small = pending_count < kMinBlobsForPlan;
+    if (is_small && (!request.checkout || transfer.get_context().find_peers() == nullptr)) {
       return;
     }
     transfer.get_context().remote.discover_nodes();
     if (!request.checkout) {
       return;
     }
-    const bool has_peers = transfer.get_context().find_tracker_affinity().has_value();
+    // A small transfer starts the daemon only if a piece is not inlined.
+    const bool has_peers = is_small || transfer.get_context().find_tracker_affinity().has_value();
     // The pieces would repeat what earlier sources have supplied.
     const size_t supplied_count = transfer.get_blobs().get_distinct_count() - pending_count;
     if (!has_peers && (request.has_many_moves ||
