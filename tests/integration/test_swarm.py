@@ -52,6 +52,41 @@ def test_hosts_with_different_bases_and_profiles_share_a_merge(origin, add_host)
     assert transfers[-1]["peer_received_bytes"] < transfers[0]["peer_received_bytes"] / 2
 
 
+def test_a_small_sync_shares_its_art_and_needs_no_daemon_for_text(origin, add_host):
+    origin.commit({"text": "old"})
+    hosts = [add_host("first"), add_host("second")]
+    for host in hosts:
+        host.clone()
+    origin.commit({"text": "new"})
+    hosts[0].sync()
+    assert not hosts[0].get_daemon_status()["running"]
+    origin.commit({"art": random.Random(1).randbytes(2 << 20)})
+    shares = [get_node_share(host.sync()) for host in hosts]
+    assert shares[0] == 1 and shares[1] < 0.01
+    origin.check_workspace(hosts[1].workspace, "main")
+
+
+def test_mounts_share_deltas(origin, add_host):
+    files = make_files(0, 300)
+    origin.commit(files)
+    hosts = [add_host("first"), add_host("second")]
+
+    def read_files(host):
+        """Returns the bytes of the pieces that the host has downloaded for them."""
+        old_pieces = set(host.list_pieces())
+        host.sync()
+        assert {name: (host.workspace.path / name).read_bytes() for name in files} == files
+        return {path.name: path.stat().st_size for path in set(host.list_pieces()) - old_pieces}
+
+    for host in hosts:
+        host.clone("--virtual")
+        read_files(host)
+    files = {name: data + b"edit" for name, data in files.items()}
+    origin.commit(files)
+    first, second = map(read_files, hosts)
+    assert first.keys() & second.keys() and sum(second.values()) < 300 * 3000 / 4
+
+
 def test_fresh_clones_share_files_and_chunks_within_a_site(origin, add_host):
     origin.commit({**make_files(0), "large": random.Random(1).randbytes(20 << 20)})
     remote_config = "peerNetwork = 127.0.0.0/8\npeerSite = remote"

@@ -188,12 +188,13 @@ std::vector<RequestedBlob> BlobGroupCache::plan_request(const BlobGroupKey& key,
   }
   blobs_->refresh_packs();
   blobs_->remove_present_blobs(blobs);
-  if (!blobs.empty() && !has_peers()) {
+  if (!blobs.empty()) {
     choose_bases(blobs, directory);
   }
   return blobs;
 }
 
+// Hosts that lack the same blobs mostly have the same bases, so they still share the response.
 // The version that was last read may be many syncs old, or another workspace's.
 void BlobGroupCache::choose_bases(std::vector<RequestedBlob>& blobs,
                                   const BlobGroupDirectory& directory) {

@@ -74,7 +74,7 @@ class BlobGroupCache {
   // As BlobCache's.
   uint64_t get_capacity_bytes() const;
   void refresh_packs();
-  // Hosts serve each other only equal requests: those for one whole group, with no base.
+  // Hosts serve each other only equal requests: those for what they lack of one group.
   bool has_peers() const;
 
  private:
