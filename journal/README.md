@@ -170,6 +170,7 @@ later one supersedes says so at its top.
 
 - [The test loop: one queue, stored releases, and cheaper linters](test-loop.md)
 - [Rare test failures: finding them before CI does](rare-failures.md)
+- [A check of daily work](check-daily-work.md)
 - [A check of the storm's path](check-storm.md)
 - [Fault testing](fault-testing.md)
 - [A check of the fault tests that were changed after a failure](changed-fault-tests.md)

@@ -54,6 +54,6 @@ The next steps would be to push without `git push` and the helper, and to skip t
 
 ## Left open
 
-- A mount keeps its copy of a file that was written there, also after the commit has landed. It no longer hashes that copy after each sync, but no command frees it.
+- A mount keeps its copy of a file that was written there, also after the commit has landed. It no longer hashes that copy after each sync, and [`weir evict` now frees it](check-daily-work.md#other-changes).
 - The Git LFS API names no commit. A voter judges a lock by that identity's last fetch from it, which it keeps in memory. An edge forwards the lock and not the fetch, so it does not check.
 - Stock Git learns of the default branch's last 1,000 commits through `.have` lines. Spacing them further apart does not work: from an older common commit, Git downloads and sends all the files that changed in between.

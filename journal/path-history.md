@@ -42,7 +42,7 @@ Following renames at 2 million commits missed 0.2 s in two of three queries at t
 ## Equal to which Git?
 All 40 blames, all 40 logs without renames and all directories of git/git equal Git's. Of the 40 logs that follow renames, 37 are equal.
 
-- Two end where Git continues at the source of a copy. Git compares the new file with every file of the tree for that, which took it up to 44 s here, and the studio's tree has 2 million.
+- Two end where Git continues at the source of a copy. Git compares the new file with every file of the tree for that, which took it up to 44 s here, and the studio's tree has 2 million. A [bounded search](check-daily-work.md#copies-in-weir-log) came later.
 - One has two commits fewer than Git 2.56, and Git 2.39 lacks the same two. I took it for a fault of the walk. Git 2.56 follows the path separately in each parent of a merge (its commit 304812ed33), and Git's development branch has made that optional again (1f8ddba9df).
   Weir keeps the behaviour of the versions before and after.
 
