@@ -62,6 +62,7 @@ later one supersedes says so at its top.
 - [Slices move from busy nodes to idle ones](load-balance.md)
 - [Hosts serve each other](swarm.md)
 - [One request for each source, and a simulation of 10,000 hosts](piece-scheduler.md)
+- [The download of a lone agent, and a slow first host](lone-download.md)
 - [Sites: one declaration in place of a setting on every host](sites.md)
 - [Each byte crosses an office's link once, and a cut-off office still reads](offices.md)
 - [Who gives way under overload](overload.md)

@@ -96,6 +96,25 @@ def test_fresh_clones_share_files_and_chunks_within_a_site(origin, add_host):
     origin.check_workspace(hosts[1].workspace, "main")
 
 
+@pytest.mark.parametrize("options", [[], ["--agent"]], ids=["default", "agent"])
+def test_the_changed_chunks_of_large_files_are_claimed_together(origin, add_host, options):
+    generator = random.Random(1)
+    old_files = {f"large{index}": generator.randbytes(24 << 20) for index in range(2)}
+    origin.commit(old_files)
+    hosts = [add_host("first"), add_host("second")]
+    for host in hosts:
+        host.clone(*options)
+    new_size = 20 << 20
+    origin.commit(
+        {path: data[: 4 << 20] + generator.randbytes(new_size) for path, data in old_files.items()}
+    )
+    hosts[0].sync()
+    transfer = hosts[1].sync()
+    origin.check_workspace(hosts[1].workspace, "main")
+    assert 2 * new_size < transfer["peer_received_bytes"] < 2.2 * new_size
+    assert transfer["requests"] < 20  # The batches of 2 MiB alone would need as many claims.
+
+
 @pytest.mark.parametrize("config", ["", "peerNetwork = 198.51.100.0/24"])
 def test_nothing_listens_outside_a_configured_network(origin, add_host, config):
     origin.commit(make_files(0))

@@ -22,6 +22,16 @@ constexpr size_t kStagedBlobsPerTask = 64;
 constexpr size_t kMaxOpenBaseCount = 384;
 // A thread waits for the disk if the old files are not cached.
 constexpr size_t kDeliveryThreadsPerCore = 2;
+// The manifests of a group of large blobs are in memory together, at about 1 MB for each gigabyte.
+constexpr uint64_t kLargeBlobGroupBytes = 16 * kGibibyte;
+
+size_t count_next_group(std::span<const RequestedBlobs::LargeBlob> blobs) {
+  size_t count = 0;
+  for (uint64_t size = 0; count < blobs.size() && size < kLargeBlobGroupBytes; ++count) {
+    size += blobs[count].size;
+  }
+  return count;
+}
 
 }  // namespace
 
@@ -65,14 +75,25 @@ void BlobTransfer::run_downloads(const FetchContext& context, size_t count,
     thread_count = std::min(
         thread_count, std::clamp(get_core_count(), kMinStagingThreadCount, kMaxStagingThreadCount));
   }
-  run_on_workers<Buffers>(large_blobs.size() + count, thread_count,
-                          [&](size_t task, Buffers& buffers) {
-                            if (task < large_blobs.size()) {
-                              fetch_large_blob(large_blobs[task]);
-                            } else {
-                              download(task - large_blobs.size(), buffers);
-                            }
-                          });
+  // The other downloads run beside the last group.
+  std::span rest(large_blobs);
+  do {
+    const std::span group = rest.first(count_next_group(rest));
+    rest = rest.subspan(group.size());
+    std::vector<LargeBlobRequest> requests;
+    for (const RequestedBlobs::LargeBlob& blob : group) {
+      requests.push_back(describe_large_blob(blob));
+    }
+    const std::unique_ptr<Prefetch> prefetch = large_blobs_.prefetch(requests);
+    run_on_workers<Buffers>(requests.size() + (rest.empty() ? count : 0), thread_count,
+                            [&](size_t task, Buffers& buffers) {
+                              if (task < requests.size()) {
+                                fetch_large_blob(requests[task]);
+                              } else {
+                                download(task - requests.size(), buffers);
+                              }
+                            });
+  } while (!rest.empty());
 }
 
 void BlobTransfer::fetch_large_blobs() {
@@ -252,21 +273,24 @@ void BlobTransfer::reset_spool() {
   spool_.emplace(request_.spool_directory);
 }
 
-void BlobTransfer::fetch_large_blob(const RequestedBlobs::LargeBlob& blob) {
-  const git::ObjectId& id = requested_.get_blob(blob.index).id;
+LargeBlobRequest BlobTransfer::describe_large_blob(const RequestedBlobs::LargeBlob& blob) {
+  const RequestedBlob& requested = requested_.get_blob(blob.index);
+  return {.blob = {.id = requested.id, .size = blob.size},
+          .base_id = requested.base_id,
+          .trusts_base_file = [this, blob] { return consumer_.trusts_base_file(blob.index); },
+          .open_base_file = [this, blob] { return consumer_.open_base_file(blob.index); },
+          .open_stream = [this, blob] { return consumer_.open_stream(blob.index, blob.size); }};
+}
+
+void BlobTransfer::fetch_large_blob(const LargeBlobRequest& request) {
   try {
-    large_blobs_.download(
-        {.blob = {.id = id, .size = blob.size},
-         .base_id = requested_.get_blob(blob.index).base_id,
-         .trusts_base_file = consumer_.trusts_base_file(blob.index),
-         .open_base_file = [&] { return consumer_.open_base_file(blob.index); },
-         .open_stream = [&] { return consumer_.open_stream(blob.index, blob.size); }});
-    receiver_.count_blob(blob.size);
+    large_blobs_.download(request);
+    receiver_.count_blob(request.blob.size);
   } catch (const Error& error) {
     if (error.get_code() != ErrorCode::expired) {
       throw;
     }
-    requested_.add_missing({.id = id, .is_expired = true});
+    requested_.add_missing({.id = request.blob.id, .is_expired = true});
   }
 }
 

@@ -65,7 +65,8 @@ class BlobTransfer {
   void finish_staging();
 
  private:
-  void fetch_large_blob(const RequestedBlobs::LargeBlob& blob);
+  LargeBlobRequest describe_large_blob(const RequestedBlobs::LargeBlob& blob);
+  void fetch_large_blob(const LargeBlobRequest& request);
   bool has_base(size_t index, const EntrySpool::Item& item, Bytes& buffer) const;
   bool try_stage_blob(size_t index, Bytes& buffer);
   void deliver_staged_blobs();

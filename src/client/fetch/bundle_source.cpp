@@ -88,6 +88,7 @@ std::vector<std::pair<size_t, uint64_t>> take_excluded_blobs(RequestedBlobs& blo
 // and each is on one node, so only a client of distant nodes asks for several at once.
 void add_excluded_blobs(BlobTransfer& transfer, bool has_peers, wire::BundlePlan& plan) {
   const auto excluded = take_excluded_blobs(transfer.get_blobs(), plan);
+  const size_t bundled_count = plan.pieces.size();
   const bool is_distant =
       transfer.get_context().remote.get_round_trip_time() > kMinListRoundTripTime;
   const size_t max_length =
@@ -106,6 +107,11 @@ void add_excluded_blobs(BlobTransfer& transfer, bool has_peers, wire::BundlePlan
                                                    : wire::encode_blob_list_key(list),
                            .content_bytes = content_bytes});
   }
+  // A host passes on only whole pieces, so a long one at the end would delay each level of hosts.
+  const auto first_added = plan.pieces.begin() + static_cast<ptrdiff_t>(bundled_count);
+  std::ranges::stable_sort(first_added, plan.pieces.end(), std::greater(),
+                           &wire::BundlePiece::content_bytes);
+  std::ranges::rotate(plan.pieces, first_added);
 }
 
 // The blobs of a damaged piece stay pending.

@@ -25,6 +25,13 @@ std::vector<size_t> find_batch_boundaries(const git::Manifest& manifest) {
   return boundaries;
 }
 
+RemoteRequest make_chunk_request(ByteView body) {
+  return {.endpoint = std::string(wire::kChunksEndpoint),
+          .body = body,
+          .affinity = compute_checksum(body),
+          .is_bulk = true};
+}
+
 StoredChunks* get_stored_chunks(const FetchContext& context) {
   HostStore* host_store = context.host_store.get();
   return host_store == nullptr ? nullptr : &host_store->get_chunks();
@@ -100,6 +107,27 @@ void ChunkCollector::collect_batch(size_t begin, size_t end, Batch& batch) const
   }
 }
 
+std::vector<Bytes> ChunkCollector::list_shared_requests() const {
+  std::vector<Bytes> bodies;
+  for (size_t begin = 0, end = 0; begin < manifest_.chunks.size(); begin = end) {
+    end = find_batch_end(manifest_, begin);
+    wire::IdList list{manifest_.chunks[begin].id.get_algorithm()};
+    uint64_t absent_bytes = 0;
+    for (const git::ChunkReference& chunk :
+         std::span(manifest_.chunks).subspan(begin, end - begin)) {
+      if (!(sources_.previous != nullptr && sources_.previous->has_chunk(chunk.id)) &&
+          !(sources_.stored != nullptr && sources_.stored->has_chunks({&chunk, 1}))) {
+        list.ids.push_back(chunk.id);
+        absent_bytes += chunk.size;
+      }
+    }
+    if (absent_bytes >= kMinSharedBytes) {
+      bodies.push_back(list.encode());
+    }
+  }
+  return bodies;
+}
+
 void ChunkCollector::find_locally(size_t index, Slot& slot, Bytes& encoded) const {
   const size_t start = encoded.size();
   const auto try_accept = [&](bool is_found) {
@@ -140,10 +168,7 @@ std::shared_ptr<const MappedFile> ChunkCollector::download_absent(std::span<Slot
     return nullptr;
   }
   const Bytes body = list.encode();
-  const RemoteRequest request{.endpoint = std::string(wire::kChunksEndpoint),
-                              .body = body,
-                              .affinity = compute_checksum(body),
-                              .is_bulk = true};
+  const RemoteRequest request = make_chunk_request(body);
   std::shared_ptr<const MappedFile> piece_file;
   const auto accept = [&](const PieceView& piece) {
     piece_file = piece.file;

@@ -17,6 +17,9 @@ size_t find_batch_end(const git::Manifest& manifest, size_t begin);
 // Returns the index of the first chunk of each batch, and then the number of chunks.
 std::vector<size_t> find_batch_boundaries(const git::Manifest& manifest);
 
+// The result points into `body`, which is an encoded wire::IdList.
+RemoteRequest make_chunk_request(ByteView body);
+
 // Null if `context` has no host store.
 StoredChunks* get_stored_chunks(const FetchContext& context);
 
@@ -62,6 +65,9 @@ class ChunkCollector {
 
   // Fills `batch` with the chunks from index `begin` to `end`, with at most one request.
   void collect_batch(size_t begin, size_t end, Batch& batch) const;
+  // Predicts, without reading a chunk, the bodies of the requests that other hosts can answer when
+  // all batches of find_batch_boundaries() are collected. It ignores a partial download.
+  std::vector<Bytes> list_shared_requests() const;
 
  private:
   struct Slot;

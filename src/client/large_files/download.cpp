@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "client/host_store/host_store.h"
 #include "client/host_store/stored_pieces.h"
@@ -12,6 +13,7 @@
 #include "client/store/pack_reader.h"
 #include "git/chunking/chunk.h"
 #include "platform/ordered_stages.h"
+#include "platform/threads.h"
 #include "wire/large_files.h"
 
 namespace weir::client {
@@ -21,27 +23,23 @@ namespace {
 // 2 Gbit/s link at a round trip of 80 ms.
 constexpr size_t kMaxThreadsPerBlob = 12;
 constexpr size_t kMaxThreadsInTotal = 16;
+// Each needs a connection to a node.
+constexpr size_t kManifestThreadCount = 2;
 
 size_t count_threads(uint64_t blob_size) {
   return std::clamp<size_t>(blob_size / kBatchBytes, 1, kMaxThreadsPerBlob);
 }
 
-std::optional<PreviousVersion> open_previous_version(FetchContext& context,
-                                                     const LargeBlobRequest& request) {
-  const StoredChunks* stored = get_stored_chunks(context);
-  if (request.base_id && stored != nullptr && stored->open_pack(*request.base_id)) {
-    return std::nullopt;  // Its chunks are encoded already.
+// Whether over a tenth of its chunks are in `earlier_chunks`, to which it then adds them.
+bool repeats_chunks(const git::Manifest& manifest,
+                    absl::flat_hash_set<git::ObjectId>& earlier_chunks) {
+  const auto ids = std::views::transform(manifest.chunks, &git::ChunkReference::id);
+  size_t repeated_count = 0;
+  for (const git::ChunkReference& chunk : manifest.chunks) {
+    repeated_count += earlier_chunks.count(chunk.id);
   }
-  std::optional<File> file =
-      request.base_id && request.open_base_file ? request.open_base_file() : std::nullopt;
-  if (!file || file->get_size() <= git::kMaxUnchunkedBlobBytes) {
-    return std::nullopt;
-  }
-  try {
-    return PreviousVersion(std::move(*file), download_manifest(context.remote, *request.base_id));
-  } catch (const Error&) {
-    return std::nullopt;  // The base is local, has expired or is not chunked.
-  }
+  earlier_chunks.insert(ids.begin(), ids.end());
+  return repeated_count * 10 > manifest.chunks.size();
 }
 
 std::unique_ptr<BlobStream> open_stream(FetchContext& context, const LargeBlobRequest& request) {
@@ -136,13 +134,100 @@ LargeBlobDownloader::LargeBlobDownloader(FetchContext& context, const ObjectStor
                                          TransferProgress& progress)
     : context_(context), store_(store), progress_(progress), buffers_(kMaxThreadsInTotal) {}
 
+git::Manifest LargeBlobDownloader::take_manifest(const git::ObjectId& id) {
+  std::unique_lock lock(mutex_);
+  auto entry = manifests_.extract(id);
+  lock.unlock();
+  return entry ? std::move(entry.mapped()) : download_manifest(context_.remote, id);
+}
+
+void LargeBlobDownloader::keep_manifest(const git::ObjectId& id, git::Manifest manifest) {
+  const std::scoped_lock lock(mutex_);
+  manifests_[id] = std::move(manifest);
+}
+
+std::optional<PreviousVersion> LargeBlobDownloader::open_previous_version(
+    const LargeBlobRequest& request, bool keeps_manifest) {
+  const StoredChunks* stored = get_stored_chunks(context_);
+  if (!request.base_id || (stored != nullptr && stored->open_pack(*request.base_id))) {
+    return std::nullopt;  // The chunks of a stored pack are encoded already.
+  }
+  std::optional<File> file = request.open_base_file ? request.open_base_file() : std::nullopt;
+  if (!file || file->get_size() <= git::kMaxUnchunkedBlobBytes) {
+    return std::nullopt;
+  }
+  try {
+    git::Manifest manifest = take_manifest(*request.base_id);
+    PreviousVersion previous(std::move(*file), manifest);
+    if (keeps_manifest) {
+      keep_manifest(*request.base_id, std::move(manifest));
+    }
+    return previous;
+  } catch (const Error&) {
+    return std::nullopt;  // The base is local, has expired or is not chunked.
+  }
+}
+
+std::vector<Bytes> LargeBlobDownloader::list_shared_requests(const LargeBlobRequest& request) {
+  const git::ObjectId& id = request.blob.id;
+  StoredChunks* stored = get_stored_chunks(context_);
+  if ((stored != nullptr && stored->open_pack(id)) ||
+      (store_ != nullptr && PartialDownload::exists(*store_, id))) {
+    return {};
+  }
+  git::Manifest manifest;
+  try {
+    manifest = take_manifest(id);
+  } catch (const Error& error) {
+    if (is_outage(error.get_code())) {
+      throw;
+    }
+    return {};  // download() reports it.
+  }
+  const std::optional<PreviousVersion> previous =
+      open_previous_version(request, /*keeps_manifest=*/true);
+  std::vector<Bytes> bodies =
+      ChunkCollector(context_, manifest,
+                     {.stored = stored, .previous = previous ? &*previous : nullptr}, progress_)
+          .list_shared_requests();
+  keep_manifest(id, std::move(manifest));
+  return bodies;
+}
+
+std::unique_ptr<Prefetch> LargeBlobDownloader::prefetch(
+    std::span<const LargeBlobRequest> requests) {
+  if (requests.empty() || !context_.find_tracker_affinity()) {
+    return nullptr;
+  }
+  manifests_.clear();
+  if (StoredChunks* stored = get_stored_chunks(context_)) {
+    stored->refresh_packs(requests.front().blob.id.get_algorithm());
+  }
+  std::vector<std::vector<Bytes>> bodies_by_blob(requests.size());
+  run_on_threads(requests.size(), kManifestThreadCount, [&](size_t index) {
+    bodies_by_blob[index] = list_shared_requests(requests[index]);
+  });
+  std::vector<RemoteRequest> chunk_requests;
+  absl::flat_hash_set<git::ObjectId> earlier_chunks;
+  for (size_t index = 0; index < requests.size(); ++index) {
+    const auto manifest = manifests_.find(requests[index].blob.id);
+    // The host store may have the chunks of an earlier blob by the time that this one needs them.
+    if (manifest != manifests_.end() && !repeats_chunks(manifest->second, earlier_chunks)) {
+      std::ranges::transform(bodies_by_blob[index], std::back_inserter(chunk_requests),
+                             make_chunk_request);
+    }
+  }
+  return context_.prefetch(std::move(chunk_requests));
+}
+
 bool LargeBlobDownloader::download_chunks(const LargeBlobRequest& request,
                                           const git::Manifest& manifest, bool checks_each_chunk) {
   const auto& [id, size] = request.blob;
   if (manifest.compute_blob_size() != size) {
     return false;
   }
-  std::optional<PreviousVersion> previous = open_previous_version(context_, request);
+  std::optional<PreviousVersion> previous =
+      open_previous_version(request, /*keeps_manifest=*/false);
   const std::unique_ptr<BlobStream> stream = open_stream(context_, request);
   StoredChunks* stored = get_stored_chunks(context_);
   // Without a pack, the collector locks and stores each batch.
@@ -155,9 +240,9 @@ bool LargeBlobDownloader::download_chunks(const LargeBlobRequest& request,
     pack.emplace(partial->get_file(), id.get_algorithm(), size);
   }
   const ChunkShortcuts shortcuts{.trusts_downloads = !checks_each_chunk,
-                                 .trusts_previous = !checks_each_chunk &&
-                                                    request.trusts_base_file && previous &&
-                                                    previous->has_size_of_blob(),
+                                 .trusts_previous = !checks_each_chunk && previous &&
+                                                    previous->has_size_of_blob() &&
+                                                    request.trusts_base_file(),
                                  .omits_encoded = !pack};
   const ChunkCollector collector(context_, manifest,
                                  {.partial = partial ? &*partial : nullptr,
@@ -274,7 +359,7 @@ void LargeBlobDownloader::download(const LargeBlobRequest& request) {
   context_.remote.discover_nodes();
   context_.remote.run_operation(
       [&](bool /*is_repeated*/) {
-        const git::Manifest manifest = download_manifest(context_.remote, request.blob.id);
+        const git::Manifest manifest = take_manifest(request.blob.id);
         if (!try_download(request, manifest)) {
           throw Error(ErrorCode::corruption, "the chunks received for blob {} do not match its id",
                       request.blob.id);

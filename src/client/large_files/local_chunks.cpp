@@ -13,6 +13,10 @@ constexpr std::chrono::days kMaxPartialAge{7};
 // An insertion of up to this size makes no chunk be read from the disk again.
 constexpr uint64_t kReleaseStepBytes = 16 * kMebibyte;
 
+Path get_partial_path(const ObjectStore& store, const git::ObjectId& id) {
+  return store.get_directory() / kPartialDirectoryName / (id.to_hex() + ".partial");
+}
+
 bool try_read_at(const File& file, uint64_t offset, MutableByteView buffer) {
   try {
     file.read_at(offset, buffer);
@@ -66,7 +70,7 @@ PartialDownload::PartialDownload(const ObjectStore& store, const git::ObjectId& 
   create_directories_durably(directory);
   create_directories_durably(store.get_directory() / "pack");
   remove_abandoned_files(directory);
-  pack_file_ = File::open(directory / (id.to_hex() + ".partial"), OpenMode::read_write_or_create);
+  pack_file_ = File::open(get_partial_path(store, id), OpenMode::read_write_or_create);
   if (!pack_file_->try_lock() || !is_still_at_path(*pack_file_)) {
     pack_file_.reset();
     private_file_.emplace(store.get_directory() / "pack");
@@ -83,6 +87,10 @@ PartialDownload::PartialDownload(const ObjectStore& store, const git::ObjectId& 
     }
     offsets_.push_back(offsets_.back() + size);
   }
+}
+
+bool PartialDownload::exists(const ObjectStore& store, const git::ObjectId& id) {
+  return try_get_entry_status(get_partial_path(store, id)).has_value();
 }
 
 bool PartialDownload::try_read(size_t chunk_index, Bytes& encoded) const {

@@ -19,6 +19,7 @@ class PreviousVersion {
   // False if the file has been converted or edited to another size.
   bool has_size_of_blob() const { return file_.get_size() == blob_size_; }
 
+  bool has_chunk(const git::ObjectId& chunk_id) const { return offsets_.contains(chunk_id); }
   // Fills `content`, of the chunk's size. Returns false if that version has no such chunk.
   bool try_read(const git::ObjectId& chunk_id, MutableByteView content) const;
 
@@ -41,6 +42,8 @@ class PartialDownload {
   // If another process is downloading the blob, this one gets a private file that is not kept.
   // It also removes the partial downloads that were abandoned long ago.
   PartialDownload(const ObjectStore& store, const git::ObjectId& id, uint64_t blob_size);
+
+  static bool exists(const ObjectStore& store, const git::ObjectId& id);
 
   const File& get_file() { return private_file_ ? private_file_->get_file() : *pack_file_; }
 

@@ -12,6 +12,9 @@ constexpr std::chrono::seconds kDaemonTimeout{5};
 constexpr Milliseconds kClaimStallTimeout = std::chrono::seconds(2);
 // After a pause this long, the next bulk transfer is probably among other hosts.
 constexpr Milliseconds kStripeParentLifetime = std::chrono::seconds(60);
+// Hosts arrive in another order for each claim, so earlier parents would give some of them several
+// copies to send. This many pieces are worth new connections.
+constexpr size_t kMinNewParentPieceCount = 64;
 // The longest that a report of traffic delays the end of a command.
 constexpr Milliseconds kMaxReportWait{200};
 
@@ -147,7 +150,8 @@ std::vector<ClaimedPiece> SwarmMembership::claim_batch(Remote& remote,
   for (wire::proto::Host& host : downloader_.list_connected_hosts()) {
     *request.add_connected_hosts() = std::move(host);
   }
-  if (request.is_bulk() && start_time - bulk_claim_time_ < kStripeParentLifetime) {
+  if (request.is_bulk() && claims.size() < kMinNewParentPieceCount &&
+      start_time - bulk_claim_time_ < kStripeParentLifetime) {
     *request.mutable_stripe_parents() = stripe_parents_;
   }
 

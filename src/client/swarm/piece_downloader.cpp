@@ -12,6 +12,28 @@ constexpr Milliseconds kMaxNearRoundTripTime{15};
 constexpr size_t kMaxIdleConnectionCount = 64;
 // A piece passes through a buffer that stays in the processor's cache.
 constexpr size_t kBufferBytes = 256 * kKibibyte;
+constexpr size_t kMinMainParentJobCount = 64;
+constexpr size_t kMainParentConnectionCount = 3;
+
+PieceScheduler::HostId get_host_id(const wire::proto::Host& host) {
+  return compute_checksum(host.SerializeAsString());
+}
+
+// Returns the parent of most of a large transfer. The first hosts of a site have one, and all
+// others wait for them. One connection would be limited by one thread at each end, so the scheduler
+// gets that parent as several hosts with consecutive ids.
+std::optional<PieceScheduler::HostId> find_main_parent(std::span<const PieceJobPointer> jobs) {
+  absl::flat_hash_map<PieceScheduler::HostId, size_t> job_counts;
+  for (const PieceJobPointer& job : jobs) {
+    if (!job->sources.empty()) {
+      const PieceScheduler::HostId id = get_host_id(job->sources.front());
+      if (++job_counts[id] > std::max(kMinMainParentJobCount, jobs.size() * 5 / 8)) {
+        return id;
+      }
+    }
+  }
+  return std::nullopt;
+}
 
 }  // namespace
 
@@ -47,6 +69,8 @@ void PieceDownloader::add_jobs(std::span<const PieceJobPointer> jobs) {
   if (jobs_.empty()) {
     absl::erase_if(hosts_, [&](const auto& entry) { return !scheduler_.has_host(entry.first); });
   }
+  const std::optional<PieceScheduler::HostId> main_parent = find_main_parent(jobs);
+  size_t main_parent_job_count = 0;
   for (const PieceJobPointer& job : jobs) {
     PieceScheduler::PieceOptions options{
         .depth = job->depth,
@@ -54,7 +78,11 @@ void PieceDownloader::add_jobs(std::span<const PieceJobPointer> jobs) {
         .is_node_distant = job->remote.get_round_trip_time() > kMaxNearRoundTripTime,
         .is_urgent = job->is_urgent};
     for (wire::proto::Host& host : std::exchange(job->sources, {})) {
-      options.sources.push_back(compute_checksum(host.SerializeAsString()));
+      PieceScheduler::HostId id = get_host_id(host);
+      if (options.sources.empty() && id == main_parent) {
+        id += main_parent_job_count++ % kMainParentConnectionCount;
+      }
+      options.sources.push_back(id);
       hosts_.try_emplace(options.sources.back(), std::move(host));
     }
     job->number = scheduler_.add_piece(options, Clock::now());
@@ -141,25 +169,26 @@ void PieceDownloader::run_worker() {
     ++running_task_count_;
     lock.unlock();
     bool has_failed = false;
+    uint64_t node_bytes = 0;
     if (task.request.host) {
       has_failed = !try_download_from_host(task);
     } else {
-      download_from_node(*task.jobs.front());
+      node_bytes = download_from_node(*task.jobs.front());
     }
     lock.lock();
     --running_task_count_;
-    scheduler_.finish_request(task.request, has_failed, Clock::now());
+    scheduler_.finish_request(task.request, has_failed, Clock::now(), node_bytes);
     start_requests();
   }
 }
 
-void PieceDownloader::download_from_node(PieceJob& job) {
+uint64_t PieceDownloader::download_from_node(PieceJob& job) {
   std::optional<Error> outage;
+  Bytes piece;
   try {
     RemoteRequest request = job.request;
     request.endpoint.insert(0, wire::kPiecePrefix);
     request.body = job.body;
-    Bytes piece;
     job.remote.download(request, piece, wire::get_piece_content);
     traffic_.node_bytes += piece.size();
     pieces_.add_file(job.file_name, piece);
@@ -172,6 +201,7 @@ void PieceDownloader::download_from_node(PieceJob& job) {
   const std::scoped_lock lock(mutex_);
   job.outage = std::move(outage);
   finish_job(job);
+  return piece.size();
 }
 
 bool PieceDownloader::try_download_from_host(const Task& task) {

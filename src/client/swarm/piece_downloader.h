@@ -90,7 +90,8 @@ class PieceDownloader {
   // Waits until there is a job.
   void record_heartbeat(const std::stop_token& stop_token);
   void run_worker();
-  void download_from_node(PieceJob& job);
+  // Returns the bytes received.
+  uint64_t download_from_node(PieceJob& job);
   // Returns false if the host has failed.
   bool try_download_from_host(const Task& task);
   void read_pieces(const Task& task, Source& response);

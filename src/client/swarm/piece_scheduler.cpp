@@ -14,7 +14,7 @@ using Seconds = std::chrono::duration<double>;
 
 // A request has at most this many pieces whose parent is its host, and as many others.
 constexpr size_t kWindowSize = wire::kMaxPiecesPerHostRequest / 2;
-constexpr size_t kMaxHostRequestCount = 8;
+constexpr size_t kMaxHostRequestCount = 16;
 constexpr size_t kMaxSourceCount = 16;
 constexpr Milliseconds kParentWait{200};
 // The parent cannot be asked for a piece while another source waits for it.
@@ -45,6 +45,8 @@ constexpr int kDistantNodeFactor = 6;
 // Each level of the tree adds this share to those three times.
 constexpr int kLevelsPerDoubling = 8;
 constexpr uint32_t kMaxCountedDepth = 16;
+// With fewer pending pieces, no other source is tried for a comparison.
+constexpr size_t kMinComparedPieceCount = 16;
 // After a slower request to a node, another one would probably share a link with the first host's.
 constexpr Milliseconds kMaxFastNodeTime{1000};
 // A host that has been idle for longer sets no standard for the rates of others.
@@ -66,6 +68,7 @@ PieceScheduler::PieceNumber PieceScheduler::add_piece(const PieceOptions& option
                                                       Clock::time_point now) {
   if (pieces_.empty()) {
     erase_unused_hosts(now);
+    node_probe_ = NodeProbe(now);
   }
   const PieceNumber number = options.is_urgent ? next_urgent_number_++ : next_number_++;
   Piece& piece = pieces_[number] = {.depth = options.depth,
@@ -99,12 +102,20 @@ std::vector<PieceScheduler::Request> PieceScheduler::plan_requests(size_t runnab
     if (piece.is_requested) {
       continue;
     }
-    Host* parent = find_parent(piece, now);
+    const bool may_bypass = depends_on_first_host(piece);
+    Host* parent = may_bypass && node_probe_.is_node_faster() ? nullptr : find_parent(piece, now);
+    const bool is_probe = may_bypass && parent != nullptr &&
+                          pieces_.size() >= kMinComparedPieceCount &&
+                          node_probe_.is_due(std::min(scale_, 2), now);
     const size_t node_limit = parent == nullptr || is_node_fast_ ? piece.max_node_request_count : 1;
-    if ((parent == nullptr || is_due_for_node(piece, now)) && node_request_count_ < node_limit) {
+    if ((parent == nullptr || is_probe || is_due_for_node(piece, now)) &&
+        node_request_count_ < node_limit) {
       piece.is_requested = true;
       ++node_request_count_;
-      requests.push_back({.pieces = {number}, .start_time = now});
+      requests.push_back({.pieces = {number}, .start_time = now, .is_probe = is_probe});
+      if (is_probe) {
+        node_probe_.start_probe();
+      }
     } else if (parent != nullptr) {
       assign_to_host(number, piece, *parent, now);
     }
@@ -136,6 +147,7 @@ std::vector<PieceScheduler::Request> PieceScheduler::plan_requests(size_t runnab
 
 bool PieceScheduler::record_bytes(HostId host_id, uint64_t byte_count, Clock::duration read_time) {
   Host& host = hosts_.at(host_id);
+  node_probe_.record_host_bytes(byte_count);
   host.request_bytes += byte_count;
   host.unchecked_bytes += byte_count;
   host.unchecked_time += read_time;
@@ -161,8 +173,11 @@ void PieceScheduler::record_absence(HostId host_id, PieceNumber number) {
   }
 }
 
-void PieceScheduler::finish_request(const Request& request, bool has_failed,
-                                    Clock::time_point now) {
+void PieceScheduler::finish_request(const Request& request, bool has_failed, Clock::time_point now,
+                                    uint64_t node_bytes) {
+  if (request.is_probe) {
+    node_probe_.finish_probe(node_bytes, request.start_time, now);
+  }
   if (!request.host) {
     --node_request_count_;
     is_node_fast_ = now - request.start_time < kMaxFastNodeTime;
@@ -221,6 +236,21 @@ bool PieceScheduler::is_due_for_node(const Piece& piece, Clock::time_point now) 
              factor * extend_for_depth(kMaxSilence, piece.depth) ||
          now - piece.miss_time.value_or(now) >
              factor * extend_for_depth(kMaxPieceWait, piece.depth);
+}
+
+bool PieceScheduler::depends_on_first_host(const Piece& piece) {
+  return piece.depth == 1 && piece.sources.size() == 1 && !piece.is_node_distant;
+}
+
+PieceScheduler::Host* PieceScheduler::find_second_source(const Piece& piece,
+                                                         Clock::time_point now) const {
+  Host* last = piece.sources.back();
+  const bool is_due = pieces_.size() >= kMinComparedPieceCount &&
+                      now - piece.add_time > std::min(scale_, 2) * 2 * kConnectDelay;
+  return is_due && !last->is_connected && last->is_usable(now) && last->batch.empty() &&
+                 std::ranges::count(piece.sources, true, &Host::is_connected) == 1
+             ? last
+             : nullptr;
 }
 
 // After the loss of the first source, a connected one is preferred.
@@ -282,6 +312,8 @@ void PieceScheduler::assign_to_host(PieceNumber number, Piece& piece, Host& pare
       assign_in_turn(
           number, piece, nullptr, [](const Host& host) { return host.is_connected; }, now);
     }
+  } else if (Host* second = find_second_source(piece, now)) {
+    add_to_batch(number, piece, *second, /*is_parent=*/false);
   } else if (is_lagging(parent)) {
     assign_in_turn(number, piece, &parent, [](const Host& host) { return host.is_connected; }, now);
   } else {

@@ -10,6 +10,9 @@
 // TLS handshake, so the remaining sources are used only in place of a failed one, or if nothing
 // arrives.
 //
+// The first hosts of a site have only one connected source, and so nothing to compare it with. If a
+// large transfer lasts, they try one more, or else probe the nodes.
+//
 // A source that is still downloading says so, and it repairs its own sources' faults. It may be
 // waiting for a slow link to the nodes, which further requests would slow down until every host
 // asks for itself. So a node is asked only after a long time, which guards against a source that
@@ -27,6 +30,7 @@
 #include <optional>
 #include <vector>
 
+#include "client/swarm/node_probe.h"
 #include "util/clock.h"
 
 namespace weir::client {
@@ -53,6 +57,7 @@ class PieceScheduler {
     Milliseconds stall_timeout{0};    // Includes `wait`.
     Milliseconds timeout{0};          // For the whole request.
     Clock::time_point start_time;
+    bool is_probe = false;
   };
 
   PieceNumber add_piece(const PieceOptions& options, Clock::time_point now);
@@ -72,8 +77,9 @@ class PieceScheduler {
   // The host neither has the piece nor is downloading it.
   void record_absence(HostId host, PieceNumber number);
   // A failure is a refused connection, a timeout or wrong bytes. A node's piece is removed in any
-  // case, since the caller has retried that request.
-  void finish_request(const Request& request, bool has_failed, Clock::time_point now);
+  // case, since the caller has retried that request. `node_bytes` is the size of that piece.
+  void finish_request(const Request& request, bool has_failed, Clock::time_point now,
+                      uint64_t node_bytes = 0);
 
   // The hosts that have delivered a piece and have not failed since, the latest first.
   std::vector<HostId> list_connected_hosts() const;
@@ -118,6 +124,9 @@ class PieceScheduler {
 
   bool is_lagging(const Host& host) const;
   bool is_due_for_node(const Piece& piece, Clock::time_point now) const;
+  static bool depends_on_first_host(const Piece& piece);
+  // Returns a source whose rate is to be compared with the parent's, or null.
+  Host* find_second_source(const Piece& piece, Clock::time_point now) const;
   static Host* find_parent(const Piece& piece, Clock::time_point now);
   static void add_to_batch(PieceNumber number, Piece& piece, Host& host, bool is_parent);
   // Assigns the piece to one of the eligible sources, which take turns, if that has room.
@@ -131,6 +140,7 @@ class PieceScheduler {
   PieceNumber next_number_ = 0;
   PieceNumber next_urgent_number_ = INT64_MIN;
   size_t node_request_count_ = 0;
+  NodeProbe node_probe_;
   Clock::time_point delivery_time_;  // Of the latest piece from any host.
   double best_rate_ = 0;             // Among the connected hosts.
   size_t slow_host_count_ = 0;       // Those in a row that have missed the minimum rate.

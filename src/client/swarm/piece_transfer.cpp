@@ -36,6 +36,9 @@ PieceTransfer::PieceTransfer(std::shared_ptr<SwarmMembership> membership, const 
                              std::vector<RemoteRequest> requests)
     : membership_(std::move(membership)),
       is_bulk_(is_bulk_transfer(requests)),
+      batch_size_(std::clamp(membership_->get_store_bytes() / kStoreBytesPerLookaheadPiece,
+                             kMinLookahead, kMaxLookahead) /
+                  2),
       stop_callback_(remote.get_stop_token(), [this] { stop_source_.request_stop(); }),
       remote_(remote.with_stop_token(stop_source_.get_token())) {
   const size_t node_request_count =
@@ -92,21 +95,19 @@ std::optional<Path> PieceTransfer::wait_for_piece(const Bytes& piece_id,
   return membership_->get_piece_path(jobs_[index]->file_name);
 }
 
-// Claims are made as the transfer advances, which also renews the credential.
+// Claims are made as the transfer advances, which also renews the credential. Its callers may read
+// distant parts of the list at once, and the pieces between those are not claimed yet.
 void PieceTransfer::claim_ahead(size_t awaited_index) {
-  const uint64_t batch_size =
-      std::clamp(membership_->get_store_bytes() / kStoreBytesPerLookaheadPiece, kMinLookahead,
-                 kMaxLookahead) /
-      2;
-  while (claimed_count_ < jobs_.size() && claimed_count_ <= awaited_index + batch_size &&
-         !outage_) {
-    const size_t begin = claimed_count_;
-    claimed_count_ = std::min<size_t>(jobs_.size(), begin + batch_size);
+  for (const size_t batch : {awaited_index / batch_size_, awaited_index / batch_size_ + 1}) {
+    const size_t begin = batch * batch_size_;
+    if (begin >= jobs_.size() || outage_ || !claimed_batches_.insert(batch).second) {
+      continue;
+    }
+    const size_t end = std::min(jobs_.size(), begin + batch_size_);
     try {
-      claim_batch(begin, claimed_count_);
+      claim_batch(begin, end);
     } catch (const Error& error) {
-      std::fill_n(stages_.begin() + static_cast<ptrdiff_t>(begin), claimed_count_ - begin,
-                  Stage::unclaimed);
+      std::fill_n(stages_.begin() + static_cast<ptrdiff_t>(begin), end - begin, Stage::unclaimed);
       if (is_outage(error.get_code())) {
         outage_ = error;
       }
@@ -160,7 +161,7 @@ void PieceTransfer::wait_for_other_transfer(size_t index, const std::stop_token&
     stages_[index] = Stage::stored;
     return;
   }
-  for (size_t other = 0; other < claimed_count_; ++other) {
+  for (size_t other = 0; other < jobs_.size(); ++other) {
     const PieceJob& other_job = *jobs_[other];
     if (stages_[other] != Stage::downloading_elsewhere ||
         (is_ended && other != index &&

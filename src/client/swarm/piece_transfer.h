@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include "client/swarm/membership.h"
 
@@ -33,6 +34,7 @@ class PieceTransfer {
 
   const std::shared_ptr<SwarmMembership> membership_;
   const bool is_bulk_;
+  const size_t batch_size_;  // The pieces of one claim.
   std::stop_source stop_source_;
   const std::stop_callback<std::function<void()>> stop_callback_;
   Remote remote_;
@@ -40,8 +42,8 @@ class PieceTransfer {
   absl::flat_hash_map<Bytes, size_t> indexes_by_id_;
 
   std::mutex mutex_;
-  std::vector<Stage> stages_;  // By index.
-  size_t claimed_count_ = 0;   // Includes the pieces of a claim that failed.
+  std::vector<Stage> stages_;                    // By index.
+  absl::flat_hash_set<size_t> claimed_batches_;  // Includes those whose claim has failed.
   size_t awaited_count_ = 0;
   std::optional<Error> outage_;
 };

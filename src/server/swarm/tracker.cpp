@@ -40,6 +40,19 @@ size_t get_striped_parent(size_t position, size_t stripe) {
   return root + kStripeCount * (is_interior ? (rank - 1) / kInteriorChildCount : rank);
 }
 
+// The first tree of each stripe decides the claimant's parent in it, so that must be a typical one.
+// Few hosts need some pieces, and the hosts of an earlier transfer have claimed others.
+void sort_by_distance_from_median(std::vector<std::pair<size_t, uint64_t>>& keys_by_size) {
+  if (keys_by_size.empty()) {
+    return;
+  }
+  std::ranges::sort(keys_by_size, std::greater());
+  const size_t median = keys_by_size[keys_by_size.size() / 2].first;
+  std::ranges::stable_sort(keys_by_size, std::less(), [&](const auto& entry) {
+    return std::max(entry.first, median) - std::min(entry.first, median);
+  });
+}
+
 }  // namespace
 
 wire::proto::ClaimResponse SwarmTracker::claim_pieces(uint64_t repository_id,
@@ -57,7 +70,6 @@ wire::proto::ClaimResponse SwarmTracker::claim_pieces(uint64_t repository_id,
 
   const std::scoped_lock lock(mutex_);
   erase_old_trees(now);
-  // The largest trees decide the parents in the stripes.
   std::vector<std::pair<size_t, TreeKey>> keys_by_size;
   for (const TreeKey key : keys) {
     const auto [tree, is_new] = trees_.try_emplace(key);
@@ -68,7 +80,7 @@ wire::proto::ClaimResponse SwarmTracker::claim_pieces(uint64_t repository_id,
     }
     keys_by_size.emplace_back(tree->second.claims.size(), key);
   }
-  std::ranges::sort(keys_by_size, std::greater());
+  sort_by_distance_from_median(keys_by_size);
   for (const auto& [size, key] : keys_by_size) {
     if (Tree& tree = trees_.at(key); !tree.find_index(claimant.host->hash)) {
       tree.add_claim(claimant.host, size == 0 ? 0 : choose_parent(tree, claimant));

@@ -135,6 +135,11 @@ class Simulation {
       schedule(tracker_start_time_ - now_, [this, index] { claim_pieces(index); });
       return;
     }
+    if (host.claimed_count == 0 && claimant_count_++ == scenario_.slow_position) {
+      host.fault = HostFault::crawling;
+      host.uplink = host.downlink = {scenario_.host_bytes_per_second * scenario_.slow_rate_factor};
+      --remaining_count_;
+    }
     wire::proto::ClaimRequest request;
     request.mutable_host()->set_address(std::to_string(index));
     request.set_is_bulk(scenario_.is_bulk);
@@ -168,7 +173,8 @@ class Simulation {
 
   void start_requests(size_t index) {
     Host& host = hosts_[index];
-    for (PieceScheduler::Request& request : host.scheduler.plan_requests(1, now_)) {
+    for (PieceScheduler::Request& request :
+         host.scheduler.plan_requests(scenario_.runnable_threads_per_core, now_)) {
       const bool is_new = request.host && host.connections.insert(*request.host).second;
       host.connection_count += is_new ? 1 : 0;
       ++host.request_count;
@@ -295,7 +301,9 @@ class Simulation {
         host.connections.erase(*exchange->request.host);
       }
       if (is_running(exchange->receiver)) {
-        host.scheduler.finish_request(exchange->request, has_failed, now_);
+        host.scheduler.finish_request(
+            exchange->request, has_failed, now_,
+            static_cast<uint64_t>(piece_bytes_[exchange->request.pieces.front()]));
         start_requests(exchange->receiver);
       }
     });
@@ -336,6 +344,7 @@ class Simulation {
   Clock::time_point tracker_start_time_;
   Link node_link_;
   double node_bytes_ = 0;
+  size_t claimant_count_ = 0;
 };
 
 }  // namespace

@@ -6,6 +6,7 @@
 
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "util/bytes.h"
@@ -39,6 +40,10 @@ struct SwarmScenario {
   std::vector<HostFault> faults;
   double faulty_share = 0.1;
   Milliseconds fault_time{500};
+  // The link of the host that claims in this position, from 0, has `slow_rate_factor` of its rate.
+  std::optional<size_t> slow_position;
+  double slow_rate_factor = 0.02;
+  size_t runnable_threads_per_core = 1;
   bool loses_tracker = false;  // Also at `fault_time`. Later claims go to an empty tracker.
 };
 

@@ -43,6 +43,24 @@ TEST(SwarmSimulationTest, EachKindOfFaultCostsABoundedTime) {
   }
 }
 
+TEST(SwarmSimulationTest, ASlowHostInTheChainIsBypassed) {
+  for (const size_t runnable_count : {1, 20}) {
+    for (const double rate_factor : {0.01, 0.03, 0.1}) {
+      for (size_t position = 0; position < 5; ++position) {
+        const SwarmOutcome outcome = simulate_swarm({.host_count = 30,
+                                                     .arrival_duration = Milliseconds(100),
+                                                     .slow_position = position,
+                                                     .slow_rate_factor = rate_factor,
+                                                     .runnable_threads_per_core = runnable_count});
+        SCOPED_TRACE(testing::Message() << runnable_count << " runnable, position " << position
+                                        << ", rate factor " << rate_factor);
+        expect_efficient_transfer(outcome, 1.1);
+        EXPECT_LE(outcome.max_seconds, runnable_count == 1 ? 6 : 18);
+      }
+    }
+  }
+}
+
 TEST(SwarmSimulationTest, ChunksThatAreClaimedAsTheFileAdvancesAreNearlyAsFast) {
   SwarmScenario scenario{.host_count = 100, .piece_count = 100, .mean_piece_bytes = 2 * kMebibyte};
   const SwarmOutcome claimed_at_once = simulate_swarm(scenario);

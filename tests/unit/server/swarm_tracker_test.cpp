@@ -57,6 +57,28 @@ TEST(SwarmTrackerTest, TreesAreAcyclicShallowAndBalanced) {
   }
 }
 
+TEST(SwarmTrackerTest, APieceOfAnEarlierTransferDoesNotDecideTheParents) {
+  constexpr int kPieceCount = 64;
+  SwarmTracker tracker;
+  SwarmTracker reference_tracker;
+  const auto make_bulk_claim = [](int host, int piece_count) {
+    wire::proto::ClaimRequest claim = make_claim(host, piece_count);
+    claim.set_is_bulk(true);
+    return claim;
+  };
+  for (int earlier_host = 1000; earlier_host < 1100; ++earlier_host) {
+    tracker.claim_pieces(kRepository, make_bulk_claim(earlier_host, 1), {});
+  }
+  for (int host = 0; host < 50; ++host) {
+    const wire::proto::ClaimRequest claim = make_bulk_claim(host, kPieceCount);
+    const ClaimResponse response = tracker.claim_pieces(kRepository, claim, {});
+    const ClaimResponse expected = reference_tracker.claim_pieces(kRepository, claim, {});
+    for (int piece = 1; host > 0 && piece < kPieceCount; ++piece) {
+      ASSERT_EQ(list_sources(response, piece).front(), list_sources(expected, piece).front());
+    }
+  }
+}
+
 TEST(SwarmTrackerTest, AHostKeepsItsParentsWhenLaterPiecesAreClaimedInAnotherOrder) {
   constexpr int kHostCount = 100;
   SwarmTracker tracker;
