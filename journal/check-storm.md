@@ -62,7 +62,7 @@ The same kind came up for a file that stays, and whose permissions a forced sync
 `test_forced_sync_replaces_unreadable_files_whose_permissions_it_keeps`.
 
 And for a read-only or closed directory of a job in which the new commit has a file, since only the directories of the old index were reset. Those of new paths now are too, and so is a closed directory
-outside the profile that the plan must enter. `test_forced_sync_enters_the_directories_that_a_job_has_closed`. None of the three can show while agents run as root.
+outside the profile that the plan must enter. `test_forced_sync_enters_the_directories_that_a_job_has_closed`. The first fix missed a closed parent of the profile after the loss of the index. None of this can show while agents run as root, and the checker found the last two kinds in 0.5.0 too.
 
 ### A paused sync overwrote the saves to 195 files
 

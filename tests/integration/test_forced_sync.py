@@ -467,6 +467,15 @@ def test_forced_sync_enters_the_directories_that_a_job_has_closed(origin, mode):
     origin.check_workspace(agent, commit, ["src"])
 
 
+def test_forced_sync_without_an_index_enters_a_closed_parent_of_the_profile(origin):
+    commit = origin.commit({"game/src/file": "1", "game/art/file": "art"})
+    agent = origin.clone("--agent", "--sparse-file", origin.write_sparse_file("game/src"))
+    (agent.path / ".git/index").unlink()
+    (agent.path / "game").chmod(0)
+    run_without_capabilities(agent, "sync", "--force", commit)
+    origin.check_workspace(agent, commit, ["game/src"])
+
+
 def test_reflog_does_not_call_a_forced_reset_a_fast_forward(origin):
     commit = origin.commit({"file": "1"})
     workspace = origin.clone()

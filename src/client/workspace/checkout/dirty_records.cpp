@@ -116,6 +116,19 @@ void reset_permissions_of_ancestors(const WorkingDirectory& tree,
   }
 }
 
+// As try_make_accessible(), but it throws if an ancestor of `path` is not accessible.
+bool try_make_entry_accessible(const Directory& root, std::string_view path) {
+  constexpr Permissions kOwnerAccessPermissions = 0500;
+  const std::optional<Directory> parent = root.open_below(get_parent_prefix(path));
+  const std::string name(get_base_name(path));
+  const auto status = parent ? parent->get_status(name.c_str()) : std::nullopt;
+  if (status && status->is_directory() &&
+      (status->permissions & kOwnerAccessPermissions) != kOwnerAccessPermissions) {
+    parent->reset_permissions(name.c_str(), *status, kExecutablePermissions);
+  }
+  return status.has_value();
+}
+
 }  // namespace
 
 DirtyCheckResult mark_dirty_records(const GitDirectory& git_directory, const WorkingDirectory& tree,
@@ -233,15 +246,15 @@ void reset_directory_permissions(const WorkingDirectory& tree,
 }
 
 bool try_make_accessible(const Directory& root, std::string_view path) {
-  constexpr Permissions kOwnerAccessPermissions = 0500;
-  const std::optional<Directory> parent = root.open_below(get_parent_prefix(path));
-  const std::string name(get_base_name(path));
-  const auto status = parent ? parent->get_status(name.c_str()) : std::nullopt;
-  if (status && status->is_directory() &&
-      (status->permissions & kOwnerAccessPermissions) != kOwnerAccessPermissions) {
-    parent->reset_permissions(name.c_str(), *status, kExecutablePermissions);
+  try {
+    return try_make_entry_accessible(root, path);
+  } catch (const Error&) {
+    for (size_t end = path.find('/'); end != std::string_view::npos;
+         end = path.find('/', end + 1)) {
+      try_make_entry_accessible(root, path.substr(0, end));
+    }
+    return try_make_entry_accessible(root, path);
   }
-  return status.has_value();
 }
 
 void reset_tracked_permissions(const WorkingDirectory& tree, EncodedIndex& index) {

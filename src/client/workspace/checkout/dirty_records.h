@@ -41,8 +41,8 @@ void reset_directory_permissions(const WorkingDirectory& tree, EncodedIndex& ind
 // Of the directories of those `changes` that have no checked-out file, which a job may have
 // created.
 void reset_directory_permissions(const WorkingDirectory& tree, std::span<const FileChange> changes);
-// Resets the permissions of `path` if it is a directory that its owner cannot list or enter.
-// Returns false if `path` is absent.
+// Resets the permissions of `path` and of its ancestors, where the owner cannot list or enter such
+// a directory. Returns false if `path` is absent.
 bool try_make_accessible(const Directory& root, std::string_view path);
 // Of the tracked files and their directories.
 void reset_tracked_permissions(const WorkingDirectory& tree, EncodedIndex& index);
