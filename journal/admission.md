@@ -111,11 +111,11 @@ What is left is the start, in which all 15 agents plan at once and the links idl
 At 200 Mbit/s, where the cores matter less, one pair gave 1.13 and 1.09, and 5.6 and 0.22 s.
 
 ## Not done
-- Not measured: real machines, bundle pieces, distant clients, and a storm of stock Git. The rule for distant clients has no test.
+- Not measured: the shuffled order on real machines, distant clients, and a storm of stock Git. The rule for distant clients has no test.
 - Stock Git and requests above 64 KiB wait on a thread, and so does a queued TLS handshake.
 - A small transfer still waits at one node only, and offers itself to the others with a growing delay.
 - Agents behind a slow site's link hold slots against others of the same identity, until a probe admits a fast one.
-- Stock Git's shallow fetch still compares its trees for each request. A cache by pair of trees would miss, since a fleet's bases differ. The difference should be composed from the history index.
+- Where hosts serve each other, a client marks the pieces that it takes from a node as a small transfer, however many they are.
 
 ## The key exchange
 The test machine's OpenSSL configuration prefers P-384, at 3.8 ms a handshake against 0.7 for X25519. That order is an administrator's policy, and not OpenSSL's default, so Weir keeps following it.

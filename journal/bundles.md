@@ -107,6 +107,8 @@ One voter's storm has no single cost but the key exchange. An edge still copies 
 | 1 GiB | 346, 329 | 199, 190 |
 | 10 MiB | 292, 325 | 206, 219 |
 
+With all caches bounded, `cache.memory` of 10 MiB cost 343 and 191, and 4 GiB 328 and 177, in one pair: 1.05 and 1.08 times. The page cache was not bounded.
+
 **A shallow agent of stock Git** receives 31 MB. It cost 99 ms in a first storm of 40, 84 in one of 200, and 70 in a repeated one, with [one system call for many TLS records](admission.md#one-system-call-for-many-tls-records).
 The target of 80 is missed in a first storm. libcrypto has 37 to 43% of the samples: the pack's SHA-1 and the cipher.
 

@@ -42,7 +42,7 @@ For the same reason a preload takes the small files of every commit between two 
 | Question | Choice, and why |
 |---|---|
 | Where to refuse | In `read_current_state`. Every ref read and every "unknown" already passes it, so no route needs a list of what is safe offline |
-| Which nodes | Only those in a declared site. Others keep waiting 10 s for a barrier, as scripts and proxies may expect |
+| Which nodes | Only those in a declared site. Others keep waiting 10 s for a barrier, as scripts and proxies may expect, and [2 s in a long outage](overload.md#a-long-outage-of-the-quorum) |
 | When | After 5 s on the node, and 10 s for the client, so that a slow election fails no command |
 | Expiry | As of the last quorum. Tokens from sign-in last an hour, and none can be renewed offline |
 | An unknown token | `unavailable`. It may be new, and Git erases a credential that is called invalid |

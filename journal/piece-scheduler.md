@@ -78,3 +78,17 @@ Of the daemon's 207 ms for 84 MB, AES and the socket's writes, which the floor p
 The daemon was not run beside `weir-floor`.
 
 40 hosts that each need 21 MB opened 5.7 connections each, and the nodes sent one copy. The last took 3.8 s; with four hosts killed 3.7 s, with four commands paused 3.9 s, and with their daemons paused too 5.5 s. No host received a byte twice.
+
+## Faults from the start, in a small site
+The faults above come after 0.5 s and at one runnable thread for each core. With 30 hosts, a tenth of them faulty from the start, and 150 seeds, the simulation shows a gap: **a crawling host at position 0, 1 or 2 of the chain delays every host**, to 60 to 120 s in place of 1.5.
+A host of the chain has one connected source, so none looks slow beside another; pieces trickle in, so no new connection is opened; and the minimum rate falls with the load.
+
+| Seeds above 20 s, with e388a781's scheduler | 1 runnable thread a core | 20 |
+|---|---|---|
+| Unchanged | 4 | 28 |
+| A piece that is 1 s old and has one connected source is also asked of another | 1 | 12 |
+| Also, the second host asks a node after 3 s | 1 | 4, but two copies in every slow storm |
+
+A lost tracker costs about its failover time. For 1,500 hosts and two seeds, with the hosts' faults, p99 grew by 73 and 100% with 2 s, by 34 and 53% with 1 s, and by 6 and 47% with none.
+
+Thirty real agents on loopback, with a fifth faulty, took 1, 1, 2, 2 and 4 copies from the node. Four of the five extra copies went to agents whose own daemon had been paused, and one followed a killed first host.
