@@ -23,7 +23,8 @@ constexpr int kDelaySpacingFactor = 4;
 
 std::chrono::milliseconds choose_delay() {
   using Clock = std::chrono::steady_clock;
-  static const bool is_enabled = std::strstr(program_invocation_short_name, "weir") != nullptr;
+  static const bool is_enabled = std::strstr(program_invocation_short_name, "weir") != nullptr ||
+                                 std::strstr(program_invocation_short_name, "_test") != nullptr;
   thread_local std::minstd_rand generator(std::random_device{}());
   thread_local Clock::time_point next_delay_time;
   if (!is_enabled || !std::bernoulli_distribution(kDelayProbability)(generator) ||
