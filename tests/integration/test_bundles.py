@@ -10,6 +10,7 @@ import pytest
 from support import run_weir, wait_until
 from support.bundles import BundleClient, apply_delta, make_single_blob_key, parse_piece
 from support.damage import damage_entry, flip_bit
+from support.listings import list_file_sizes
 from support.metering_proxy import ScriptedProxy
 from support.packs import ZERO_ID, GitObject, encode_pack, make_commit, make_tree, send_push
 from support.random_history import generate_history
@@ -209,7 +210,7 @@ def test_the_loss_of_a_builder_costs_only_time(start_cluster, source, fault):
 def test_a_small_store_stays_within_its_bound(start_cluster, source):
     client = publish(source, start_cluster(voters=1, settings=["cache.bundle_disk=12MiB"]))[0]
     client.check_move(None, "old")
-    assert 0 < sum(path.stat().st_size for path in list_piece_files(client.node)) <= 12 << 20
+    assert 0 < sum(list_file_sizes(client.node.data_dir, "bundles/*")) <= 12 << 20
 
 
 def test_stored_pieces_need_no_memory_cache(start_cluster, source):

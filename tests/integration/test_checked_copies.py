@@ -6,6 +6,7 @@ import random
 import pytest
 from support import run_weir, wait_until
 from support.damage import damage_entry, find_largest_file, flip_bit, make_repair_commit
+from support.listings import list_file_sizes
 from support.packs import ZERO_ID, HeldPush, encode_pack, encode_push, make_change
 from support.packs import push_change, send_push
 from support.users import User
@@ -142,8 +143,7 @@ def test_collection_keeps_the_duplicate_of_a_damaged_chunk(start_cluster):
     held = HeldPush(url, encode_push([(ZERO_ID, objects[0].id, MAIN)], encode_pack(objects)))
 
     def count_staged_bytes():
-        staged_files = node.data_dir.glob("repositories/*/segments/staged-*")
-        return sum(path.stat().st_size for path in staged_files)
+        return sum(list_file_sizes(node.data_dir, "repositories/*/segments/staged-*"))
 
     wait_until(lambda: count_staged_bytes() > 2 * MEBIBYTE, "the first chunks are written")
     push_change(url, "refs/heads/other", content + b"edit")

@@ -14,6 +14,7 @@ import time
 import pytest
 from support.damage import flip_bit
 from support.disks import mount, needs_mounts
+from support.listings import list_file_sizes
 from support.metering_proxy import ScriptedProxy
 from support.programs import find_program, make_environment, run_command, run_weir
 from support.secure_cluster import SecureCluster
@@ -123,7 +124,7 @@ def test_repeated_clone_keeps_the_chunks_of_a_large_file(origin, cluster, tmp_pa
     origin.commit({"file": random.Random(3).randbytes(96 << 20)})
 
     def has_half_of_file(_):
-        return any(path.stat().st_size > 48 << 20 for path in tmp_path.rglob("*.partial"))
+        return any(size > 48 << 20 for size in list_file_sizes(tmp_path, "**/*.partial"))
 
     arguments = ["--json", "clone", origin.url, tmp_path / "workspace"]
     run_until_killed(cluster, os.devnull, has_half_of_file, *arguments)

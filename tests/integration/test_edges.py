@@ -1,15 +1,14 @@
 """Edges: tails only, a bounded cache, fills from each other, and forwarded pushes."""
 
-import contextlib
 import http.client
 import os
 import random
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import pytest
 
 from support import wait_until
+from support.listings import read_thread_files
 from support.packs import (
     ZERO_ID,
     GitObject,
@@ -230,11 +229,7 @@ def test_voter_keeps_a_collected_segment_while_an_edge_reads_it(start_cluster):
 
 def list_wait_channels(node):
     """Returns the kernel functions in which the node's threads sleep, or "0" where it is hidden."""
-    channels = set()
-    for path in Path(f"/proc/{node.pid}/task").glob("*/wchan"):
-        with contextlib.suppress(OSError):  # The thread has ended.
-            channels.add(path.read_text())
-    return channels
+    return set(read_thread_files(node.pid, "wchan"))
 
 
 def test_edge_reports_a_collected_segment_as_in_use_while_loading_it(start_cluster):

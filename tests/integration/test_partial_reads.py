@@ -4,13 +4,14 @@ import random
 
 import pytest
 
+from support.listings import list_file_sizes
 from support.workspaces import Origin
 
 CONTENT = random.Random(1).randbytes(40_000_000)
 
 
 def count_chunk_bytes(directory):
-    return sum(path.stat().st_size for path in directory.glob("cache/**/chunks/*/*"))
+    return sum(list_file_sizes(directory, "cache/**/chunks/*/*"))
 
 
 def read_part(workspace):

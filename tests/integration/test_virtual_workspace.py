@@ -12,6 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from support import wait_until
+from support.listings import list_file_sizes
 from support.mounts import list_mount_points, list_stored_blobs, read_blob_groups
 from support.programs import run_command, run_weir
 from support.workspaces import (
@@ -351,7 +352,7 @@ def test_part_of_a_large_file_fetches_only_its_chunks(origin, tmp_path):
     with open(workspace.path / "large", "rb") as file:
         file.seek(30_000_000)
         assert file.read(1000) == content[30_000_000:30_001_000]
-    stored = [path.stat().st_size for path in tmp_path.glob("cache/**/*") if path.is_file()]
+    stored = list_file_sizes(tmp_path, "cache/**/*")
     assert 0 < sum(stored) < 8_000_000 and list_stored_blobs(workspace) == set()
     with open(workspace.path / "large", "ab") as file:
         file.write(b"end")

@@ -11,6 +11,7 @@ from pathlib import Path
 
 import pytest
 from support import wait_until
+from support.listings import list_paths
 from support.metering_proxy import DelayingProxy
 from support.mounts import get_git_directory, list_stored_blobs
 from support.workspaces import Workspace
@@ -59,7 +60,7 @@ def wait_for_maintenance(workspace):
 
 def kill_maintenance(workspace):
     """Ends the process that has the workspace's own lock file as its standard input."""
-    for path in Path("/proc").glob("[0-9]*/fd/0"):
+    for path in list_paths(Path("/proc"), "[0-9]*/fd/0"):
         with contextlib.suppress(OSError):
             if path.readlink() == workspace.path / ".git/weir/maintenance-runs":
                 os.kill(int(path.parts[2]), signal.SIGKILL)

@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import Any, Mapping, Optional, Sequence
 
 from support.http import Response, send_request
+from support.listings import list_paths
 from support.programs import find_program, make_environment
 from support.waiting import wait_until
 
@@ -77,7 +78,7 @@ class Node:
 
     def list_segment_files(self, suffix: str = ".segment") -> list[Path]:
         """Returns the whole segments of all repositories, or with ".tail" the partial ones."""
-        return sorted(self.data_dir.glob(f"repositories/*/segments/*{suffix}"))
+        return list_paths(self.data_dir, f"repositories/*/segments/*{suffix}")
 
     def is_ready(self) -> bool:
         try:

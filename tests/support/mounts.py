@@ -8,16 +8,14 @@ from typing import Any
 
 from support.cluster import Cluster
 from support.git import Git
+from support.listings import read_files, read_thread_files
 from support.programs import Argument, run_weir
 from support.waiting import wait_until
 from support.workspaces import Origin, Workspace
 
 
 def is_process_running(pid: int) -> bool:
-    try:
-        states = [path.read_text() for path in Path(f"/proc/{pid}/task").glob("*/stat")]
-    except (FileNotFoundError, ProcessLookupError):
-        return False
+    states = read_thread_files(pid, "stat")
     return any(state.rpartition(")")[2].split()[0] not in "ZX" for state in states)
 
 
@@ -34,7 +32,7 @@ def get_git_directory(workspace: Workspace) -> Path:
 
 def read_blob_groups(cache_directory: Path) -> list[bytes]:
     """Returns the blob groups in a host store. A group has the raw ids of its blobs."""
-    return [path.read_bytes() for path in cache_directory.glob("weir/*/*/bundles/[0-9a-f]*")]
+    return read_files(cache_directory, "weir/*/*/bundles/[0-9a-f]*")
 
 
 def list_stored_blobs(workspace: Workspace) -> set[str]:

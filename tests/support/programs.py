@@ -6,6 +6,8 @@ import subprocess
 from pathlib import Path
 from typing import Any, Mapping, Optional, Sequence, Union
 
+from support.listings import read_thread_files
+
 Argument = Union[str, Path]
 
 COMMAND_TIMEOUT_SECONDS = 180.0
@@ -74,12 +76,7 @@ def make_clock_environment(offset_file: Path) -> dict[str, str]:
 
 
 def list_children(pid: int) -> list[int]:
-    files = Path(f"/proc/{pid}/task").glob("*/children")
-    children = []
-    for file in files:
-        with contextlib.suppress(OSError):  # The thread has ended.
-            children += [int(child) for child in file.read_text().split()]
-    return children
+    return [int(child) for text in read_thread_files(pid, "children") for child in text.split()]
 
 
 def _stop_process(process: subprocess.Popen) -> None:

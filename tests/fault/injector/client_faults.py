@@ -13,6 +13,7 @@ from fault.workload.connection import RequestError
 from fault.workload.context import PROJECT_REF, SHARED_REFS, Context
 from fault.workload.process_client import get_branch_name
 from fault.workload.weir_client import WeirClient
+from support.listings import list_paths
 from support.mounts import list_mount_points
 from support.packs import GitObject
 from support.programs import find_program, run_command
@@ -122,7 +123,7 @@ class _PowerLossClient(WeirClient):
         """Kills those that this client has started, and returns whether there was one."""
         marker = f"XDG_STATE_HOME={self._environment['XDG_STATE_HOME']}\0".encode()
         has_killed = False
-        for path in Path("/proc").glob("[0-9]*/environ"):
+        for path in list_paths(Path("/proc"), "[0-9]*/environ"):
             with contextlib.suppress(OSError):
                 if marker in path.read_bytes():
                     os.kill(int(path.parent.name), signal.SIGKILL)
