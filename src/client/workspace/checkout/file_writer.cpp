@@ -67,11 +67,15 @@ std::pair<size_t, size_t> find_changed_range(ByteView old_content, ByteView cont
 
 // Keeping the inode and its blocks saves half the kernel's time (journal/file-writes.md). No
 // process can tell, because none has the file open.
-std::optional<File> try_open_in_place(const Directory& directory, const FileChange& change) {
+std::optional<File> try_lease_old_file(const Directory& directory, const FileChange& change) {
   const bool may_rewrite = change.disk_state == DiskState::rewritable && change.new_size &&
                            *change.new_size <= kMaxRewrittenBytes;
-  std::optional<File> file =
-      may_rewrite ? directory.open_if_unused(change.get_name()) : std::nullopt;
+  return may_rewrite ? directory.open_if_unused(change.get_name()) : std::nullopt;
+}
+
+// A lease stops neither a rename nor a hard link, and the kernel ends it after 45 s of a pause. So
+// this check comes right before the use of the leased `file`.
+std::optional<File> keep_if_unchanged(std::optional<File> file, const FileChange& change) {
   if (file && !change.disk_stat.matches(get_file_status(*file))) {
     file.reset();
   }
@@ -95,7 +99,7 @@ FileWriter::FileWriter(const CheckoutContext& context, WorkingTreePlan& plan, Pr
 
 std::optional<ByteView> FileWriter::read_old_file(const FileChange& change, Bytes& buffer) {
   ThreadState& state = thread_states_.local();
-  state.old_file = open_old_file(state, change);
+  state.old_file = keep_if_unchanged(open_old_file(state, change), change);
   if (!state.old_file) {
     return std::nullopt;
   }
@@ -148,13 +152,11 @@ void FileWriter::close_prefetched_files() {
 
 std::optional<File> FileWriter::open_old_file(ThreadState& state, const FileChange& change) {
   if (auto prefetched = state.prefetched_files.extract(&change)) {
-    // A lease stops neither a rename nor a hard link, and the kernel ends it after 45 s of a pause.
-    const bool is_unchanged = change.disk_stat.matches(get_file_status(prefetched.mapped()));
-    return is_unchanged ? std::optional(std::move(prefetched.mapped())) : std::nullopt;
+    return std::move(prefetched.mapped());
   }
   const Directory* directory =
       change.disk_state == DiskState::rewritable ? enter_directory(state, change) : nullptr;
-  return directory != nullptr ? try_open_in_place(*directory, change) : std::nullopt;
+  return directory != nullptr ? try_lease_old_file(*directory, change) : std::nullopt;
 }
 
 void FileWriter::write_blob(FileChange& change, ByteView blob, bool resembles_old_file) {
@@ -269,7 +271,7 @@ void FileWriter::write_change(const Directory& directory, FileChange& change,
                               bool resembles_old_file) {
   thread_local Bytes buffer;
   progress_.add_finished_files(1, change.new_size.value_or(0));
-  std::optional<File> file = try_open_in_place(directory, change);
+  std::optional<File> file = keep_if_unchanged(try_lease_old_file(directory, change), change);
   const bool is_in_place = file.has_value();
   const bool has_old_file =
       change.disk_state == DiskState::rewritable || change.disk_state == DiskState::replaceable;

@@ -71,7 +71,8 @@ class FileWriter {
   static OldContent read_old_content(const File& file, const FileChange& change, Bytes& buffer);
   // Returns null if a file is in the way of the directory of `change`.
   const Directory* enter_directory(ThreadState& state, const FileChange& change);
-  // Returns the old file of `change` under its lease, if it can be overwritten in place.
+  // Returns the old file of `change` under its lease, if the inspection found it rewritable. The
+  // caller must compare its status again.
   std::optional<File> open_old_file(ThreadState& state, const FileChange& change);
   std::optional<Directory> create_directory(std::string_view prefix);
   void write_change(const Directory& directory, FileChange& change, bool resembles_old_file);
