@@ -3,7 +3,6 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
-#include <mutex>
 
 #include "util/path_text.h"
 
@@ -84,7 +83,7 @@ bool Attributes::is_set(std::string_view name, std::string_view path, bool is_di
 
 const Attributes::DirectoryRules& Attributes::get_rules(std::string_view prefix) const {
   std::vector<std::string> unread_prefixes;
-  std::shared_lock lock(mutex_);
+  std::unique_lock lock(mutex_);
   auto known = rules_by_prefix_.end();
   while ((known = rules_by_prefix_.find(absl::string_view(prefix.data(), prefix.size()))) ==
          rules_by_prefix_.end()) {
@@ -92,13 +91,13 @@ const Attributes::DirectoryRules& Attributes::get_rules(std::string_view prefix)
     prefix = get_parent_prefix(prefix);
   }
   const DirectoryRules* rules = &known->second;
-  lock.unlock();
   for (; !unread_prefixes.empty(); unread_prefixes.pop_back()) {
     const std::string& unread = unread_prefixes.back();
+    lock.unlock();
     DirectoryRules child{.file = parse_file(read_file_(unread + kAttributeFileName).value_or("")),
                          .prefix_size = unread.size(),
                          .ancestor = rules->file.rules.empty() ? rules->ancestor : rules};
-    const std::scoped_lock exclusive_lock(mutex_);
+    lock.lock();
     rules = &rules_by_prefix_.try_emplace(unread, std::move(child)).first->second;
   }
   return *rules;

@@ -4,7 +4,7 @@
 
 #include <functional>
 #include <map>
-#include <shared_mutex>
+#include <mutex>
 
 #include "git/attributes/attribute_file.h"
 #include "git/attributes/conversion.h"
@@ -60,7 +60,7 @@ class Attributes {
   const AttributeFile local_file_;
   std::map<std::string, std::vector<Attribute>> macros_;
 
-  mutable std::shared_mutex mutex_;
+  mutable std::mutex mutex_;
   mutable absl::node_hash_map<std::string, DirectoryRules> rules_by_prefix_;
 };
 
