@@ -2,7 +2,7 @@
 
 The aim was that [bundles](bundles.md), [the single pass](single-pass.md), [admission](admission.md) and [the platform layer](platform.md) make a lone small sync, a cold clone and
 `git blame` no slower. The small sync and the blame are no slower, and the first clone of the preset `full` is level. Two figures of `common-paths` were slower in all three pairs of runs:
-`git add` by 25% and the clone of 100,000 tiny files by 6%. Their ranges overlap those of 0.5.0 narrowly, so three runs neither prove nor exclude a regression. Neither was profiled.
+`git add` by 25% and the clone of 100,000 tiny files by 6%. Their ranges overlap those of 0.5.0 narrowly, so three runs neither prove nor exclude a regression. Neither was profiled here; [the first clone was, later](agent-floor-gap.md#the-first-clone-against-050).
 
 Release 0.5.0 (51e6b297) and 090b4d88 alternated three times, 0.5.0 first, with no warm-up, on an otherwise empty VM with 32 vCPUs (AMD EPYC), ext4 and Git 2.39.5.
 Each used its own servers, client and harness, with three voters on loopback and no TLS. The tables list every run in order, in wall time.

@@ -5,7 +5,7 @@ In [the full storm](storm-table.md) an agent needs 8.1 to 8.7 CPU-seconds and th
 
 ## Method
 One `--agent` workspace of `full` on two cores, one voter with TLS, and `sync --force --clean`, alternating with `weir-floor` in the same directory. Cached trees were on ext4 without a journal, on a loop device in memory.
-Uncached ones were on the virtual disk, after `POSIX_FADV_DONTNEED`. The load average was 100 to 330 on 32 cores, and equal runs differ by up to a fifth. The process saw a `/proc/meminfo` without other programs' dirty data.
+Uncached ones were on the virtual disk at first, and later on the loop device, after `POSIX_FADV_DONTNEED`. The load average was 100 to 700 on 32 cores, and equal runs differ by up to a fifth. The process saw a `/proc/meminfo` without other programs' dirty data.
 **No run had memory pressure or evicted inodes**, so reclaim is measured only as the cost of evicting the files afterwards.
 
 ## The differences
@@ -43,14 +43,75 @@ Its unnamed file is now written with direct I/O, 2 MiB at a time, on the loop de
 
 | | CPU-s | Of those, the kernel's | Wall, s | Resident MB | Written MB |
 |---|---|---|---|---|---|
-| Through the page cache; the second run with a profiler | 20.3, 22.7 | 12.0, 14.3 | 17.0, 22.3 | 226 | 7,422 |
-| **Direct** | 14.8 | 5.7 | 13.1 | 235 | 7,417 |
+| Through the page cache; the second run with a profiler | 20.3, 22.7 | 12.0, 14.3 | 17.0, 22.3 | 231 | 7,422 |
+| **Direct** | 14.8 | 5.7 | 13.1 | 241 | 7,417 |
 | The floor | 8.6 | 2.6 | 7.8 | 17 | 6,991 |
 
 **The costs:** a build that reads such a file, and the next sync that copies chunks from it, read the disk. One write is in flight for each file, so a disk with 1 ms of latency and 1 GB/s would take a lone file at about 670 MB/s (estimated).
+On the preset `art`, whose earlier sync had left 650 MB of such bases uncached for both builds, two pairs took 7.1 and 7.3 CPU-seconds before and 6.7 and 7.0 after. The old build would have found them cached, so with ample memory little of that gain is left.
 With `--no-flush`, which is for slow disks, no write bypasses the cache.
+
+## The result on `full`
+Alternating runs, in CPU-seconds:
+
+| | Before | After | The floor | Ratio of the medians, after |
+|---|---|---|---|---|
+| Cached | 1.69, 2.30, 1.97, 1.72 | 1.70, 2.01, 1.82, 1.57 | 1.20, 1.19, 0.95, 0.95 | **1.64** |
+| Not cached | 2.16, 2.56, 3.08 | 2.19, 2.54, 2.81 | 1.52, 1.87, 1.93 | 1.36 |
+
+**The gain is 5% at most, and these runs do not prove it.** The counts are certain: 40,000 fewer system calls, 25,000 page faults in place of 30,000, and 112 MB resident in place of 131. The cached ratio misses 1.5.
+What stands in the way is the first table: about 0.45 s for the status calls, the lease, the directories and the stored pieces, each of which a promise needs, and as much user time in which no function has 3% of the sync.
+After the last byte, the pass takes 0.53 to 0.65 s, as long as all of the floor's work before its flush. The inspection, the index and `--clean` add 0.13 s.
+
+## Memory
+| Change, with 16 cores reported | Resident MB |
+|---|---|
+| `art`, 40,000 files: before; with all changes | 280; **249** |
+| 11.1 GB in 135,000 files, on 16 real cores, with the buffers of large blobs freed when the pieces start | 438 |
+| The same on 4, and a mapped piece is released twice. Threads that were still reading one had mapped its pages again, for good: 108 MB of mapped files, now 69 | **398** |
+
+So 300 MB is met for 40,000 files and missed for 135,000. The plan, the request and the spool's index keep about 1 KB for each file, 150 MB in that run, and the buffers of the pass 160 MB.
+The presets cannot make 12 GB of 40,000 files within this machine's space. That run took 25.7 s and 30.5 CPU-seconds, with the voter on the same loaded cores, and `weir verify --clean` passed.
+
+A default workspace of `full` has 292 to 300 MB, against 297 to 311 before. It keeps up to 256 MiB of deltas, so a larger merge exceeds 300 MB. It still writes 895 MB, 1.41 times the floor's: a pack must hold the base of each delta.
+
+The idle disk, with the host store, was 1.15 times the workspace for `full`, 1.18 for `art`, 1.08 for `art-4gb` and 1.12 for 11.1 GB. No run had peers, whose pieces stay for five minutes.
+
+## 100 agents on one busy disk
+`team-` profiles of `full` at depth 1, separate host stores, four cores with the voter, and a new ext4 on a loop device in memory for each run. `dd` rewrote 500 MB and then slept for a second.
+`/proc/meminfo` showed a constant 500 MB of dirty data, since the machine's own figure counts other disks. Git was conda-forge's newest, as a client of the same voter.
+
+| | p50, s | The slowest, s | CPU-s | Write requests, thousands, with a last `sync` | Cache flushes |
+|---|---|---|---|---|---|
+| Git | 15.5, 19.0, 15.9 | 18.4, 20.5, 20.4 | 68, 72, 75 | 14.7, 14.5, 15.0 | 601 |
+| 0.5.0 | 13.8, 13.7, 11.4 | 16.1, 16.1, 14.1 | 38, 37, 37 | 281, 281, 281 | 42,000 to 50,000 |
+| Now | 7.1, 7.0, 6.8 | 7.9, 8.2, 8.0 | 15, 15, 14 | **123, 123, 126** | 1,300 to 1,600 |
+
+Both targets are met on this device, which has no limit of requests. **A surprise:** Git needs an eighth of Weir's requests, probably because new files get adjacent blocks at writeback. On a disk of 3,000 requests a second, Weir's flush would take 41 s.
+Replacing files in place of overwriting them should win there, and loses where the cores bind. It was not built.
+
+## The first clone, against 0.5.0
+`full` on tmpfs, with three restarted voters without bundles and the client on the same four cores. Medians, and the range of the wall time:
+
+| | Wall, s | Client, CPU-s | Voters, CPU-s |
+|---|---|---|---|
+| 0.5.0; then this release before the changes. Four pairs | 1.15; 1.21 | 2.98; 2.85 | 0.82; 0.96 |
+| 0.5.0, seven later pairs | 1.15 (1.00 to 1.27) | 2.96 | 0.88 |
+| This release, with reused buffers | 1.23 (1.07 to 1.38) | 2.89 | 0.94 |
+
+The voters write each piece, 200 ms of a profile, and faulted in a new buffer for it, 165 ms with its `munmap`. Reusing the buffers took that profile from 1,392 to 1,033 ms, against 1,029 for 0.5.0, partly by noise. The total CPU time is now equal.
+**The wall time is still 7% longer.** In two timelines the client's cores idled for 40 to 80 ms longer at the start of the download: one thread cuts the snapshot, in 52 ms, and each first piece is built and stored before its first byte.
+These runs predate one change, a status call less for each new file. A parallel cut is the next thing to try.
+
+A lone sync of 10 files is level: 38.3 ms against 38.2, as medians of 41 alternating runs, with 40.5 against 38.9 CPU-ms and four requests each.
+
+## A profile of `studio`
+A merge takes 0.36 and 0.37 CPU-seconds, and a commit that changes no file 0.31 and 0.36. The target is 0.3. In a profile of 485 ms, the status of 57,725 files has 128, and the listing for `--clean` about 100.
 
 ## Tried, and not kept
 | Option | Measured | Why not |
 |---|---|---|
 | Multi-buffer SHA-1 with AVX-512, from intel-ipsec-mb 1.3 | The sizes of `full` in batches of 64: 170 ms against 303 | 7% of a cached sync, for a library of 13 MB that is for x86 only and refuses 64 KiB or more. The pass would have to hold 64 results and leases at once |
+| A shared lock for the attribute rules | 2,400 more context switches, and no gain | Each new directory's insertion slept. It was reverted |
+| Skip the listing of a directory whose change time is that of the last clean | Not built. It could save a fifth of a `studio` agent's sync | `--clean` would trust a cache, and a build changes those directories anyway |
+| Hash on idle cores during the download | Not built. It could take a quarter off the pass | Each file would be read and applied twice, which adds more CPU time than the target allows |
