@@ -88,6 +88,7 @@ A host of the chain has one connected source, so none looks slow beside another;
 | Unchanged | 4 | 28 |
 | A piece that is 1 s old and has one connected source is also asked of another | 1 | 12 |
 | Also, the second host asks a node after 3 s | 1 | 4, but two copies in every slow storm |
+| Neither, but the changes of [the lone download](lone-download.md), which are in use | 1 | 6; the worst reaches the simulation's limit of 120 s |
 
 A lost tracker costs about its failover time. For 1,500 hosts and two seeds, with the hosts' faults, p99 grew by 73 and 100% with 2 s, by 34 and 53% with 1 s, and by 6 and 47% with none.
 
