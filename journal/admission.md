@@ -69,6 +69,9 @@ The aims were 1.2, 0.6, four connections, 0.2 s for a ref read and 1 s for a pus
 
 The machine allows a node 9,000 connections. Above 7,875 it closes those that stall for 1 s, and the load's 8,500 handshakes shared two cores. A later run without TLS confirmed that: 8,500 watchers that sent their requests at once lost no connection in 20 s, and 8,500 that first stayed silent for 2.5 s lost 626, which is the excess and the second row's figure. An open watch is never closed. The load does not connect again, as `weir watch` does.
 
+With a load that connects one watcher after another and reconnects (`bench/harness/watchers.py`), 8bbf06e5 held 8,500 watchers over TLS on 73 threads, and closed none. Two periods of 15 s took 0.21 and 0.22 cores, beside other load.
+With 2.3 pushes a second to a branch that 2,125 of them watch, it took 0.53 cores, the pushes included.
+
 ## Wrong guesses
 - **An age orders nothing in a storm.** The first version sent only the sync's age. The node subtracts it from the request's arrival, so the error is the request's delay, up to a
   second. The agents began within milliseconds, so each request drew a new rank: p50 was 0.80 to 0.90 of p99, no better than before. The client's wall clock gives one value for all requests and nodes.

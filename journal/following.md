@@ -1,5 +1,7 @@
 # Following
 
+The increments and the polling of the first sections have been [replaced](#without-increments).
+
 With 3,000 agents, a storm's time goes to the servers' links and the agents' cores, in the seconds after a merge. The merged branch
 is on the server minutes earlier, and the agents are idle then.
 
@@ -116,3 +118,45 @@ so without them the sync would wait for the trees of 40,000 files. That cost was
 
 **A watch now starts the rounds.** It holds no thread of a node any more, which was the reason for polling, and a poll lost up to 10 s of the time between a branch's push and its merge. The stream carries no plan: a plan depends on each follower's HEAD and profile.
 There is one for each follower, not for each host store, since the daemon holds no token. The followers of 200 machines were not measured.
+
+## Without increments
+
+The last commit with increments is 28ae13b4. Their records, prerequisites, numbering and merges were 716 lines, and a follower offered up to 12 tips as haves.
+
+| Option | Verdict |
+|---|---|
+| Follow no history, and let the sync take the merge's bundles of trees | Reasoned. A workspace with full history would download the branch's commits in the storm. It is what `tree:0` does for trees, where a profile's are inlined in one plan |
+| One objects directory and a list of tips; the sync hashes and copies what it reaches (c172861f) | Built. It needs no record, but a long import was **slower than a download** |
+| Make that walk faster | No. Its profile is flat: index lookups 20%, building trees 22%, copying 16% |
+| **The same, but a list gives the packs' order and tips, and the sync links the prefix whose tips it reaches** | Chosen |
+
+One workspace with full history and a `team-` profile of `deep` (40,000 commits, 30,000 files) follows one branch and then syncs to its tip. Seconds of the `history` phase, in three alternating runs on loopback and tmpfs,
+with four cores of a machine whose load was over 100:
+
+| Commits followed | Increments | Hash and copy | Link the prefix | No following |
+|---|---|---|---|---|
+| 396 | 0.02, 0.02, 0.02 | 0.05, 0.04, 0.05 | 0.02, 0.02, 0.02 | 0.04, 0.05, 0.06 for 0.9 MB |
+| 28,074 | 0.08, 0.05, 0.05 | 2.41, 2.51, 2.52 | 0.29, 0.31, 0.28 | 0.35, 0.34, 0.33 for 29 MB |
+
+So **the increments were faster for a long import**, by about 9 µs a commit: they named their prerequisites, and the sync now reads each commit. The list is a weaker form of their records, which I had expected to need no longer.
+A follower of several refs ends the prefix at the first unmerged tip, and the rest is hashed and copied. Increments did that too once they were merged; that case was not timed.
+
+The storm is unchanged. Two `--agent` followers of `full`, one run each: `history` took 0.048 s with increments and 0.032 s with the walk, on a machine whose load varied by more. Both made 3 requests for 7 kB.
+`history`, `plan` and `blobs` together took 0.19 s, and the files 0.45 s.
+
+| Lines | Before | After |
+|---|---|---|
+| Followed history | 716 | 627 |
+| All of following, which has gained the three changes below | 2,655 | 2,654 |
+| The host store, with its two caches of responses and then one | 2,096 | 2,046 |
+
+The import is still a way in which objects arrive, and so are the followed pieces, so the [count of mechanisms](tree-bundles.md#count) stays at eleven.
+
+- **One watch for a host store.** The daemon holds no token, so the followers elect one of themselves with a file lock, and it appends the changed refs to that file. Different patterns get different watches: one for all refs would send every push to every host. The stream still has no plans.
+- **`tree:0`.** The follower takes its cone's trees from bundles. `--agent` with a profile now keeps that filter when it follows, so it no longer holds every tree of the repository.
+- **A wider profile.** The test of `tree:0` showed that an agent's follower reported a branch as complete without the unchanged files of a directory that the branch added to the profile. They now come from a snapshot of that directory.
+
+## A test that read its token too late
+
+`test_follower_renews_its_token` timed out once. The follower was not at fault: it had renewed while the test still waited for every node to refuse the old token, and the test then took the new token for the old.
+With 12 copies at once on four cores, 3 of 36 runs showed that, and 36 passed once the token was read first.

@@ -55,5 +55,39 @@ The history is that of the Flax authors. With `--agents 4 --jobs 20` and 8b69018
 ## Generated art
 On `full`, where the pushes rewrite art, 11 moves were at 0.71 to 1.05 times at p50 for each kind, and 0.5.0 at 0.71 to 1.05. One change of 19 KB cost 2.6 times on both sides.
 
+## Sixteen agents
+`bench/run fleet` ran one server and 16 whole-tree agents on four cores, loopback and tmpfs, beside a load of 100 to 400. Weir's agents were `--agent`, and the others had depth 1. Both releases had `weir.peerNetwork`, so their hosts always served each other, as behind a slow link.
+The steps were `traffic --load-seconds 40 --job-pause 6` (69 to 131 jobs), `clone --at-bases` among 1,200 commits, and `storm --base-age 600`. The histories were `full` with 12,000 files and seed 77, and PostgreSQL's last 1,500 commits.
+Each cell is one run, and no job failed. *Distinct* counts each object once, at its smallest size in any job's direct difference, so a first clone's delta search can make a ratio below 1.
+
+| Traffic | History | Over direct, p50 / p99: 0.5.0 | Bundles | Nodes over distinct: 0.5.0 | Bundles |
+|---|---|---|---|---|---|
+| Moving trunk, changes and releases | Generated | 1.00 / 3.28 | 0.95 / 1.28 | 4.8 | **2.1** |
+| | PostgreSQL | 1.71 / 6.99 | 0.76 / 1.24 | 14.2 | **4.3** |
+| Empty machines | Generated | 1.06 / 1.18 | 1.05 / 1.06 | 1.7 | 0.9 |
+| | PostgreSQL | 1.32 / 1.40 | 1.08 / 1.08 | 2.2 | 0.7 |
+| Old bases | Generated | 1.03 / 1.11 | 0.94 / 0.97 | 2.5 | 1.3 |
+| | PostgreSQL | 1.77 / 3.94 | 0.86 / 0.87 | 21.8 | **2.6** |
+
+The targets for each agent and for empty machines are met. **On the moving trunk the nodes send each piece once, and still twice the distinct content.** In another run of the first row they sent 36.1 MB: 31.7 MB of pieces, of which the hosts stored
+33.4 MB of distinct ones, and 39 kB for each job in plans and what those inline. So the excess is content that is in several pieces. I expect intervals of several lengths, both directions, and rewritten art whose key names each host's base; their shares were not measured.
+PostgreSQL's distinct content is only 2.4 MB, and the nodes sent 79 kB for a job, which is below what a plan may inline.
+
+**With a site alone**, hosts near an idle node serve each other only once 8 syncs have started within a second. The nodes then sent 5.7 times the distinct content on the generated trunk, and 3.3 times to the empty machines, of which several had started before that.
+
+**Small syncs shared nothing.** Below 128 files a sync asked by id, art included: 22 of 112 jobs, and 3.4 of the nodes' 38.6 MB. That part grows with the agents, and pieces do not. With hosts there is now always a plan.
+The first row fell from 2.25 to 1.99 and 2.14 in two runs, which is near the noise, and its p99 over the direct difference rose from 1.00 to 1.28. A test shows 2 MiB of art coming from a host. The other rows of bundles are from before this change.
+
+| p99, s | Git | 0.5.0 | Bundles |
+|---|---|---|---|
+| Generated: moving trunk | 5.1 | 0.35 | 0.35, 0.27 |
+| Generated: empty machines | 29.1 | 5.1 | 3.9 |
+| Generated: old bases | Not run | 5.3 | 3.3 |
+| PostgreSQL: moving trunk | 4.5 | Shared its cores | 0.43 |
+| PostgreSQL: empty machines | 17.0 | Shared its cores | 4.2 |
+| PostgreSQL: old bases | Not run | 2.0 | 1.9 |
+
+These runs did not alternate, and the four cores bound all of them, so they show CPU cost and no link. The factor over Git is 7 to 15, and 4 for PostgreSQL's empty machines, against a target of 5.
+
 ## Not measured
-Many agents at once on this traffic, limited links, profiles, and the bytes that enter a site with peers.
+Limited links, profiles, and more than 16 agents.

@@ -84,8 +84,7 @@ Each blob from 256 KiB to 8 MiB was one request. `full`, one voter, through that
 The node joins the stored single pieces, so bases that differ duplicate nothing. Near clients and hosts keep single requests: a list would make every node copy every piece, and no two hosts would ask for the same list.
 
 ## Mounts stay by id
-A mount gets its trees from bundles. Its blobs are still requested by id, a directory at a time. A bundle is the difference of a whole cone, so a job that reads a tenth of the files would receive ten times
-its bytes. That is reasoning: I did not build or time the other design.
+A mount gets its trees from bundles. Its blobs are still requested by id, a directory at a time. [virtual-reads.md](virtual-reads.md#against-bundles) has the measurement.
 
 ## Count
 Of the thirteen mechanisms that moved objects in 0.5.0, tree slices, checkout slices and reference checkouts are gone, and bundles are new, which makes eleven. **The lines have not fallen:**
@@ -95,4 +94,4 @@ Of the thirteen mechanisms that moved objects in 0.5.0, tree slices, checkout sl
 | `server/native`, `diff` and `bundles` | 3,064 | 4,278 | 4,617 |
 | `client/fetch` and `sources`, with other work on them | 4,630 | 5,751 | 6,286 |
 
-The cutter and the cache of trees stayed, and the chain on the client is new. The host store still has two caches of responses, one for history slices and one for pieces.
+The cutter and the cache of trees stayed, and the chain on the client is new. The host store's two caches of responses [became one](following.md#without-increments) later.

@@ -133,3 +133,24 @@ Writing the chunks with `RWF_DONTCACHE` or `O_DIRECT` saved no CPU time in a sma
 
 With TLS, and the server on the same 2-core VM, three alternating runs took 18.1, 21.7 and 20.1 s against 17.8, 22.6 and 21.6 s for a real checkout: 98 to 108% of its rate.
 The first megabyte took 21 to 39 ms. With the server on another VM the rate was 85, 98 and 87% (the first two against one real run), and the first megabyte took 47, 287 and 131 ms; those VMs' hosts were busy, and I did not find the cause of the 287.
+
+## Against bundles
+Should a mount's predicted reads come from the merge's [bundle](bundles.md)? A mount read a share of the directories of `full` (12,000 files, seed 77), synced across the merge, and read them again. An `--agent` sync stands in for the bundle,
+which a mount was not taught to read. One run each; cells are MB from the node, its CPU-seconds, and requests.
+
+| The job reads | By id | By id, where hosts serve each other | The bundle |
+|---|---|---|---|
+| 10% | 1.9; 0.02; 13 | 6.6; 0.07; 138 | 15.7; 0.05 once built; 74 |
+| 40% | 8.1; 0.04; 31 | 27.2; 0.19; 502 | The same |
+| All | 17.0; 0.10; 66 | 59.3; 0.54; 1,240 | The same |
+
+Without hosts the bundle wins only for a job that reads everything, by 8% of the bytes and 0.05 CPU-seconds of a node. With hosts it won above a quarter of the tree, because those mounts named no bases, so that their requests would be equal.
+**That reason was wrong:** a request leaves out the blobs that the host has, so it already depends on the host's base. Eight hosts, 0 to 290 commits behind the merge, read 40% in turn:
+
+| | MB for each host | MB from the node | Of those, for the oldest base |
+|---|---|---|---|
+| By id, without bases | 27.3 | 30.9 | 0.8 |
+| **By id, with bases** | 8.2 | 14.7 | 2.1 |
+| The bundle | 16.0 | 17.2 | 0.9 |
+
+So mounts stay by id, with bases. The price is that old bases share less, which was not measured beyond eight hosts. The bundle still makes a seventh of the requests.
