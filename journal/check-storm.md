@@ -21,8 +21,8 @@ An independent check of bundles, transfer between hosts, the host store, the sin
 ## Method
 
 A checker outside the project ran 2 to 10 agents against three voters and an edge, with TLS and tokens, for 70 to 180 s at a time, at load averages near 200 on 32 cores. Each host had its own file system image, daemon and host store.
-A generator pushed edits, moves, swaps, copies, reverts, changes of type, attributes and profiles, merges and gaps of up to 120 commits, on about 1,500 files of up to 9 MiB.
-After each sync every file was compared with stock Git's checkout of that commit. About 7,000 syncs were checked, beside about 2,500 that a fault had interrupted.
+A generator pushed edits, moves, swaps, copies, reverts, changes of type, attributes and profiles, merges and gaps of up to 120 commits, on about 1,500 files of up to 20 MiB.
+After each sync every file was compared with stock Git's checkout of that commit. About 8,000 syncs were checked, beside about 3,000 that a fault had interrupted.
 
 | Where | Faults and variations |
 |---|---|
@@ -32,6 +32,7 @@ After each sync every file was compared with stock Git's checkout of that commit
 | Hosts | Damaged and deleted pieces, deleted stores, killed and paused daemons; `weir.peerNetwork` and a declared site |
 | Nodes | Kills, pauses, damaged pieces, collections, a retention of 2 s, one running bulk request, SHA-256, the upgrade |
 
+The last three runs had the direct I/O, the prefetch of chunks and the probe of a slow first host (9a8a7052), and found nothing.
 Single runs covered submodules, 262 large files under a limit of 1,024 descriptors, a repository that was erased and created again between syncs, and 200 syncs and clones whose host had a flipped bit or a cut in every piece.
 The tests of checkouts, saves, crashes, filters, profiles, submodules and local work also ran with `--agent` added to their clones. Of 331, 13 failed, by their expectation of a stored blob or a full index, or by a known defect of Git's sparse index.
 
