@@ -87,6 +87,9 @@ proto::SubmitResult SubmitService::call_voter(const Peer& voter,
   net::ClientRequest call = peers_.make_request(voter, "POST", kQueuePath, kTimeouts);
   call.body = body;
   call.is_idempotent = false;
+  call.is_server_alive = [&, is_alive = std::move(call.is_server_alive)] {
+    return !repositories_.get_replica().is_voter_degraded(voter.name) && is_alive();
+  };
   require_history(*repositories_.get_replica().get_state(), call.headers);
   return parse_message<proto::SubmitResult>(peers_.send(voter, call).body, ErrorCode::corruption);
 }
