@@ -66,7 +66,7 @@ The figures of 0.5.0 are from earlier scripts with the same scenarios and a rout
 
 The morning's four alternating pairs give ratios of 1.47, 1.12, 0.79 and 1.24, so the noise is larger than the target's margin.
 
-**The push misses its target.** One of 400 MB, where the link needs 32 s, took 51 and 49 s, and 49 s with the build from before these changes in between. So the excess of 17 to 23 s hardly follows the size, and keeping the bytes does not cause it. Its cause was not found.
+**The push misses its target.** One of 400 MB, where the link needs 32 s, took 51 and 49 s, and 49 s with the build from before these changes in between. So the excess of 17 to 23 s hardly follows the size, and keeping the bytes does not cause it. [Its cause](#a-large-push) was found later.
 After that earlier build's push, 423 MB crossed the link again, in 42 s; now 0.04 MB, in 1.2 s.
 
 The earlier scripts, with their sites declared, one run each:
@@ -89,7 +89,49 @@ The fault was then left out of the test suite, which was the wrong response, and
 Three runs of 13 outages with 20 clients, with a listing of any such directory, caught it once: it held only `weir/site`. The daemon's renewal of pins, which is meant to write nothing in the repository, saved the site's statistics when it ended, and created the file's parents.
 Background fetchers now leave that file alone. `test_removed_git_directory.py` fails without the fix.
 
+## A large push
+Six uploads shared the link, so they ended together, and each then spent four round trips without sending: the answer, the edge's choice of a voter for `missing`, that request, and the choice for the next upload.
+An upload is cut into 200 requests whatever its size, so the link was idle 33 times: that is why the excess was constant. The oldest request also had to end before another began, and one connection sometimes crawled at 0.3 MB/s for seconds.
+
+| 400 MB; with their headers the link needs 33.3 s | Seconds, each run |
+|---|---|
+| 6 requests, oldest first, as before | 45.1, 46.0 |
+| The same, started at intervals of a sixth of a request's time | 49.8 |
+| 9 or 12, oldest first, of which 6 upload while the others ask | 46.9; 39.2 |
+| 12, oldest first | 43.5 |
+| 6, whichever ends first; with those intervals | 43.2; 41.3 |
+| 8, whichever ends first | 39.1 |
+| **10, whichever ends first** | **39.9, 40.3** |
+| 12; with at most 8 uploading | 39.6, 41.6; 40.2, 39.2 |
+
+From 8 on the options differ by less than the noise, so the one without a second limit was chosen. An interruption now repeats up to 5% of an upload in place of 3%.
+**A wrong turn:** three rounds of these runs measured one stale build, since the upload runs in `git-remote-weir` and only `weir` had been rebuilt.
+
+## The targets
+Measured again with the fixes of [the independent test](check-offices.md), on four cores of a machine with a load average of 90 to 660, with data on a tmpfs. One run each unless more are listed. Syncs were delayed with a seccomp filter, for etcd too.
+
+| Benchmark | Target | Result | Verdict |
+|---|---|---|---|
+| Copies: one asset; a restart; a cold edge | 1.2; 1.5; 2 | 1.04; 1.05; 1.19 | Met |
+| The morning, against a local network | 1.3 times | Not run again. [Before](#measured): 0.79 to 1.47 in four pairs | Undecided: the noise exceeds the margin |
+| Round trips of a push, a submit and a lock: the slope of the least of 6 times, at 80 and 200 ms | 3, 3, 2 | 2.1 and 2.2; 3.1 and 3.6; 2.3 and 2.1 | Met, within the noise of the submit's slope |
+| A submit with voters 40, 110 and 150 ms apart: the median of 6 at each site | 1 s | 1.02, 1.00 and 1.46 s | Missed at the far site, whose every barrier takes 110 ms; borderline at the others. Not traced |
+| The same with the middle one down | 2 s | 1.74 and 1.74 s | Met |
+| A submit with syncs of 20 ms, under 20 operations a second | 0.6 s | Median 0.36 s, slowest of 19 0.58 s | Met |
+| A ref read with syncs of 1 s | 0.1 s | Without writes, [0.11 s with the client's start](resume.md#ref-reads-under-1-s-syncs). Under that load, 170 of 346 fail | Missed under writes: a read waits until its own member has every staged entry, and the writes exceed what such disks commit |
+| The slowest sync with one faulty voter; 0.06 s with none | 1 s more | Syncs of 0.2 s: 0.8 and 1.0 s. Of 2 s: 2.1 s. 5% of a CPU: 1.2 and 0.9 s. 5% loss: 0.5 and 0.4 s. Flapping: 0.6 s | Missed with syncs of 2 s, and narrowly when starved. Not traced |
+| The slowest submit; 0.14 s with none | 1 s more | 3.8 and 1.8 s; 2.9 s, or 9.7 to 12.6 s on the queue's voter; 3.8 and 4.0 s; 1.7 and 1.0 s; 2.0 and 2.2 s | Missed: see below |
+| A push of 1 GB | 92 s | 87.5 and 87.2 s, with the earlier build at 93.8 s between them. 89.2 s in another run, and 108.5 s while ten other tests shared the emulator's cores | Met |
+| The colleague's download | Local | 2.3 to 4.3 s; 0.2 MB cross the link | Met |
+| A new edge on 1 Gbit/s: 120,000 commits, 7.3 million objects, 892 MB | 1.25 times 7.1 s | 8.9, 9.2 and 12.0 s: 1.25, 1.30 and 1.69 | Missed narrowly: the indexes are loaded after the last tail has arrived, in 3 CPU-seconds. Not run at 122 million objects |
+
+Two figures are for a faulty follower and a faulty leader, for 15 s each.
+
+**A submit and a degraded voter.** It takes two slow syncs, 2 s of persistence and a round of the other voters to call a voter degraded, which is about 10 s with syncs of 2 s. Submits that reach it before then wait that long.
+They had waited for 20.4 to 21.9 s in four faults, since nothing ended a call in progress. Also pausing that voter's keepalives gained nothing (10.5 to 12.5 s), and was dropped.
+A voter that runs for 10 ms in every 200 stays below the limit of 200 ms, so by reading it is never degraded. The target needs a hedged submit: after a second, send the same nonce to the next voter. That was not built.
+
 ## Not done
 - Stock Git's fetches through a loading edge are not shared: they depend on refs.
-- A new node's copy of the history index was tested, and not timed at full size. It is checked against checksums and the node's objects, and not recomputed.
+- A new node's copy of the history index was timed only at 7 million objects. It is checked against checksums and the node's objects, and not recomputed.
 - A cold edge fetches content once through its shared responses, and again into its cache when a later client asks.

@@ -20,7 +20,7 @@ since it may be the only witness when whole machines were restored. It does not 
 
 Positions in the files are Weir's sequences, and the write-ahead log has Raft's. The voter therefore replays its log, as `recover` does, once for each Raft position. Past a gap the end is unknown, and is no evidence.
 
-**A known false refusal.** When all voters start together, each copies the latest recorded position of the others. A second power loss before a lagging voter has caught up leaves its record ahead of its current log.
+**A false refusal, [since fixed](check-offices.md#finds).** When all voters start together, each copies the latest recorded position of the others. A second power loss before a lagging voter has caught up leaves its record ahead of its current log.
 
 On the emulated network with TLS, refs were served 0.9 s after the first of the two commands, each of which took under 0.1 s. One run.
 
