@@ -91,6 +91,31 @@ def test_commits_follow_first_parents(project):
     assert items[0]["author"] == author
 
 
+@pytest.mark.parametrize(
+    ("encoding", "expected_text"), [("ISO-8859-1", "J\u00fcrgen"), ("unknown", "J\ufffdrgen")]
+)
+def test_commit_is_converted_from_its_encoding(project, encoding, expected_text):
+    person = b"committer J\xfcrgen <j@example.com> 1 +0000"
+    stream = b"commit refs/heads/main\n%s\nencoding %s\n" % (person, encoding.encode())
+    stream += b"data 6\nJ\xfcrgen\nM 644 inline file\ndata 1\nx\n"
+    project.origin.source.run("fast-import", "--quiet", stdin=stream)
+    project.origin.push("main")
+    (commit,) = read_all_pages(project, "commits/main", 1)
+    (blamed,) = project.get("browse/v1/blame/main/file").parse_json()["commits"].values()
+    texts = [item[role]["name"] for item in (commit, blamed) for role in ("author", "committer")]
+    assert {*texts, commit["message"], blamed["summary"]} == {expected_text}
+
+
+def test_only_a_name_that_is_not_utf8_has_an_encoded_field(project):
+    project.origin.commit({"d/\u00e9": "1", "d/\udce9 %": "2"})
+    items = read_all_pages(project, "files/main", 9, "&query=d/")
+    assert [(item["path"], item.get("encoded_path")) for item in items] == [
+        ("d/\u00e9", None),
+        ("d/\ufffd %", "d%2F%E9%20%25"),
+    ]
+    assert project.get(f"raw/main/{items[1]['encoded_path']}").text == "2"
+
+
 def test_diff_has_the_hunks_of_git(project):
     lines = [f"{index}\n" for index in range(40)]
     common = {"binary": b"\0", "large": "line\n" * 300_000}

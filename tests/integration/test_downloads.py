@@ -1,9 +1,12 @@
 """Single files and archives over HTTP, from a voter and from an edge."""
 
+import base64
+import contextlib
 import io
 import random
 import stat
 import tarfile
+import urllib.request
 import zipfile
 from urllib.parse import quote
 
@@ -132,7 +135,7 @@ def test_validators_follow_the_latest_push_on_an_edge(empty_project):
     assert project.get("raw/main/file", 1, If_None_Match=tag).text == "version 2"
     assert project.get("raw/main/file", 1, If_Range=tag, Range="bytes=-1").text == "version 2"
     by_id = project.get(f"raw/{first_commit}/file", 1)
-    assert by_id.text == "version 1" and "immutable" in by_id.headers["Cache-Control"]
+    assert by_id.text == "version 1" and by_id.headers["Cache-Control"] == "private, no-cache"
 
 
 def test_revision_may_contain_slashes_and_a_full_name_is_unambiguous(empty_project):
@@ -220,3 +223,20 @@ def test_archive_refuses_what_it_cannot_convert_before_its_first_byte(empty_proj
     project.origin.commit({"version": None, "z.log": "line\n" * (13 * MEBIBYTE)})
     response = project.get("archive/main.zip")
     assert response.status == 413 and "'z.log' has" in response.text
+
+
+def test_stalled_downloads_take_no_slot_of_a_page(start_cluster, git, tmp_path):
+    settings = [f"admission.{name}.max_admitted=2" for name in ("browse", "download")]
+    project = BrowsedProject(git, start_cluster(voters=1, settings=settings), tmp_path)
+    project.origin.commit({"large": LARGE_CONTENT, "small": "text"})
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with contextlib.ExitStack() as stack:
+        for identity, path in ((b"ada", "raw/main/large"), (b"bob", "archive/main.zip")):
+            headers = {"Authorization": b"Basic " + base64.b64encode(identity + b":")}
+            url = f"{project.cluster.get_url(project.name)}/{path}"
+            stack.enter_context(opener.open(urllib.request.Request(url, headers=headers)))
+        node = project.cluster.nodes[0]
+        assert node.get_metric("weir_admitted_requests", **{"class": "download"}) == 2
+        assert project.get("browse/v1/tree/main").status == 200
+        assert project.get("raw/main/small").text == "text"
+        assert project.get("raw/main/large", Range="bytes=0-9").body == LARGE_CONTENT[:10]

@@ -8,6 +8,7 @@ import pytest
 from selenium.webdriver.common.keys import Keys
 from support import run_weir, wait_until
 from support.browser import run_browser
+from support.browsing import BrowsedProject
 from support.identity_provider import run_sign_in_cluster
 
 pytestmark = pytest.mark.skipif(not shutil.which("npm"), reason="the provider needs npm")
@@ -61,6 +62,14 @@ def browser(shared_browser):
     shared_browser.list_script_errors()
     yield shared_browser
     assert shared_browser.list_script_errors() == []
+
+
+@pytest.fixture
+def project(git, cluster, tmp_path):
+    """A repository of a cluster without TLS. Chromium caches nothing from an untrusted server."""
+    created = BrowsedProject(git, cluster, tmp_path)
+    created.page_url = f"{cluster.nodes[0].url}/#/{created.name}"
+    return created
 
 
 def submit_token(browser, token):
@@ -263,6 +272,69 @@ def test_content_of_users_never_runs(studio, browser):
         assert "hasRun" in browser.driver.page_source
         assert browser.driver.execute_script("return window.hasRun") is None
     browser.list_script_errors()  # The sandbox reports the script that it has blocked.
+
+
+def test_browser_shows_no_cached_file_that_the_node_refuses(project, browser):
+    url = f"{project.name}.git/raw/{project.origin.commit({'file': 'text'})}/file"
+    script = "return fetch(arguments[0]).then((r) => r.text().then(() => r.status))"
+    browser.open_url(project.page_url)
+    assert browser.driver.execute_script(script, url) == 200
+    node_url = project.cluster.nodes[0].url
+    run_weir("admin", "--url", node_url, "repo", "delete", project.name, "--yes")
+    assert browser.driver.execute_script(script, url) == 404
+
+
+def test_names_that_are_not_utf8_open_in_each_view(project, browser):
+    # The second name has a valid sequence before its stray byte, and one of four bytes after it.
+    names = {"\udce8": r"\xE8", "\u00e9\udc80\U0001f480": "\\xC3\\xA9\\x80\U0001f480"}
+    project.origin.commit({f"d\udce9/{name}": text for name, text in names.items()})
+    project.origin.push("main:refs/heads/b\udce9")
+    project.origin.commit({"README.md": "main", "d\udce9": None})
+    for text in names.values():
+        browser.open_url(project.page_url)
+        browser.click_element(".revisions summary")
+        browser.click_element(".panel .row", r"b\xE9")
+        browser.click_element("main .row", r"d\xE9")
+        browser.click_element("main .row", text)
+        browser.wait_for_texts(".line code", [text])
+    browser.click_element(".segments a", "Blame")
+    browser.click_element(".blame-range a")
+    browser.wait_for_texts(".line.added code", [text])
+    browser.open_url(f"{project.page_url}/find/b%E9?q=d/")
+    browser.click_element("main .row", r"\xE8")
+    browser.click_element("a", "History")
+    browser.click_element("a", "This version")
+    browser.wait_for_texts(".line code", [r"\xE8"])
+
+
+def test_direction_override_is_visible_and_big_endian_text_is_decoded(project, browser):
+    project.origin.commit({"photo\u202egnp.exe": "\ufeffa\u2066b".encode("utf-16-be")})
+    browser.open_url(project.page_url)
+    browser.click_element("main .row", r"photo\u202egnp.exe")
+    browser.wait_for_texts(".line code", [r"a\u2066b"])
+
+
+def test_history_names_a_copy_and_a_permalink_clones_its_commit(project, browser):
+    commit = project.origin.commit({"original": SOURCE})
+    project.origin.commit({"copy": SOURCE})
+    browser.open_url(f"{project.page_url}/commits/main/copy")
+    browser.wait_for_texts(".byline .badge", ["Copied from original", "Added"])
+    browser.open_url(f"{project.page_url}/tree/{commit}")
+    browser.click_element(".clone summary")
+    browser.wait_for_element(".command code", f".git --revision {commit}")
+
+
+def test_markdown_has_character_references_and_links_to_headings_and_lines(project, browser):
+    text = "[heading](#part-2-setup) [line](a.c#L2) [query](https://example.com/?a=1&amp;b=2)\n\n"
+    text += "&copy;&#169;&#xA9; &amp;lt; &#xD800; &lt;b&gt;<br>`&lt;`\n\n## Part 2: `Setup`\n"
+    project.origin.commit({"README.md": text, "a.c": "first\nsecond\n"})
+    browser.open_url(project.page_url)
+    browser.wait_for_texts(".markdown p:has(br)", ["\u00a9\u00a9\u00a9 &lt; &#xD800; <b>&lt;"])
+    browser.wait_for_element(".markdown a[href='https://example.com/?a=1&b=2']")
+    browser.click_element(".markdown a", "heading")
+    browser.wait_for_texts(".selected", ["Part 2: Setup"])
+    browser.click_element(".markdown a", "line")
+    browser.wait_for_texts(".selected code", ["second"])
 
 
 def test_owner_releases_a_lock_and_only_a_maintainer_breaks_one(studio, browser):

@@ -1,6 +1,8 @@
 // The requests of the page, and the types of docs/users/browse-api.md. Every URL is relative, so
 // the page works behind a path prefix.
 
+import { decodeName, encodeName } from "./names";
+
 export interface Repository {
   name: string;
   default_branch: string;
@@ -59,12 +61,12 @@ export function hasStatus(error: unknown, status: number): boolean {
 }
 
 export function encodePath(path: string): string {
-  return path.split("/").map(encodeURIComponent).join("/");
+  return path.split("/").map(encodeName).join("/");
 }
 
 export function formatQuery(query: Query): string {
   const fields = Object.entries(query).filter(([, value]) => value);
-  const text = fields.map(([name, value]) => `${name}=${encodeURIComponent(value ?? "")}`);
+  const text = fields.map(([name, value]) => `${name}=${encodeName(String(value))}`);
   return text.length > 0 ? `?${text.join("&")}` : "";
 }
 
@@ -89,8 +91,14 @@ export async function sendRequest(url: string, options: RequestInit = {}): Promi
   throw new RequestError(response.status, message.trim());
 }
 
+// A FIELD that is not UTF-8 has its exact bytes in encoded_FIELD.
+function restoreName(this: Record<string, unknown>, field: string, value: unknown): unknown {
+  const encodedName = this[`encoded_${field}`];
+  return typeof encodedName === "string" ? decodeName(encodedName) : value;
+}
+
 export async function fetchJson<Result>(url: string, options: RequestInit = {}): Promise<Result> {
-  return (await sendRequest(url, options)).json();
+  return JSON.parse(await (await sendRequest(url, options)).text(), restoreName);
 }
 
 export function postJson<Result>(url: string, body: unknown): Promise<Result> {

@@ -1,6 +1,8 @@
 // JSX that builds DOM nodes. A string always becomes a text node, and no code of the page parses
 // HTML, so users' content cannot become markup.
 
+import { escapeText } from "./names";
+
 export type Child = Node | string | number | false | null | undefined | Child[];
 
 type Attributes = {
@@ -24,7 +26,7 @@ export function appendChild(parent: ParentNode, child: Child): void {
       appendChild(parent, item);
     }
   } else if (child !== false && child !== null && child !== undefined) {
-    parent.append(typeof child === "number" ? String(child) : child);
+    parent.append(child instanceof Node ? child : escapeText(String(child)));
   }
 }
 

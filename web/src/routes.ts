@@ -1,6 +1,7 @@
 // The URL of a view is #/REPOSITORY/VIEW/REVISION/PATH?QUERY. A slash in REVISION is encoded.
 
 import { type Query, encodePath, formatQuery } from "./api";
+import { decodeName, encodeName } from "./names";
 
 export const CLUSTER_URL = "#/-/cluster";
 
@@ -12,10 +13,10 @@ export interface Route {
   query: URLSearchParams;
 }
 
-// Throws URIError for a malformed escape.
+// Throws URIError for the segments . and ...
 export function parseRoute(hash: string): Route {
   const [location, ...queryParts] = hash.replace(/^#\/?/, "").split("?");
-  const segments = location.split("/").filter(Boolean).map(decodeURIComponent);
+  const segments = location.split("/").filter(Boolean).map(decodeName);
   const [repository = "", view = "tree", revision = "", ...pathSegments] = segments;
   const path = pathSegments.join("/");
   // fetch() would resolve such a segment, and so request another route with the user's cookie.
@@ -32,7 +33,7 @@ export function makeViewUrl(
   path = "",
   query: Query = {},
 ): string {
-  const segments = [repository, view, revision].map(encodeURIComponent);
+  const segments = [repository, view, revision].map(encodeName);
   return `#/${[...segments, encodePath(path)].filter(Boolean).join("/")}${formatQuery(query)}`;
 }
 

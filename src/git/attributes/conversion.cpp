@@ -87,27 +87,6 @@ const char* get_iconv_name(const std::string& encoding) {
   return absl::EqualsIgnoreCase(encoding, "latin-1") ? "ISO-8859-1" : encoding.c_str();
 }
 
-// Returns nullopt if the encodings are unknown or `content` is invalid. Git then keeps the bytes.
-std::optional<Bytes> transcode(ByteView content, const std::string& from, const std::string& to) {
-  const iconv_t converter = ::iconv_open(get_iconv_name(to), get_iconv_name(from));
-  if (reinterpret_cast<intptr_t>(converter) == -1) {
-    return std::nullopt;
-  }
-  const absl::Cleanup close_converter = [&] { ::iconv_close(converter); };
-  Bytes output;
-  char* input = const_cast<char*>(content.data());
-  for (size_t input_size = content.size(); input_size > 0;) {
-    char buffer[16 * kKibibyte];
-    char* end = buffer;
-    size_t free_size = sizeof(buffer);
-    if (::iconv(converter, &input, &input_size, &end, &free_size) == SIZE_MAX && errno != E2BIG) {
-      return std::nullopt;
-    }
-    output.append(buffer, end);
-  }
-  return output;
-}
-
 // Git adds the names UTF-16LE-BOM and UTF-16BE-BOM to those of the C library.
 bool has_byte_order_mark(const std::string& encoding) {
   return std::ranges::any_of(
@@ -146,6 +125,26 @@ class Pipeline {
 };
 
 }  // namespace
+
+std::optional<Bytes> transcode(ByteView content, const std::string& from, const std::string& to) {
+  const iconv_t converter = ::iconv_open(get_iconv_name(to), get_iconv_name(from));
+  if (reinterpret_cast<intptr_t>(converter) == -1) {
+    return std::nullopt;
+  }
+  const absl::Cleanup close_converter = [&] { ::iconv_close(converter); };
+  Bytes output;
+  char* input = const_cast<char*>(content.data());
+  for (size_t input_size = content.size(); input_size > 0;) {
+    char buffer[16 * kKibibyte];
+    char* end = buffer;
+    size_t free_size = sizeof(buffer);
+    if (::iconv(converter, &input, &input_size, &end, &free_size) == SIZE_MAX && errno != E2BIG) {
+      return std::nullopt;
+    }
+    output.append(buffer, end);
+  }
+  return output;
+}
 
 bool is_encoding_supported(const std::string& encoding) {
   return encode_text("a", encoding).has_value();

@@ -33,6 +33,9 @@ struct Conversion {
 // Whether the C library can convert between UTF-8 and `encoding`.
 bool is_encoding_supported(const std::string& encoding);
 
+// Returns nullopt if the encodings are unknown or `content` is invalid. Git then keeps the bytes.
+std::optional<Bytes> transcode(ByteView content, const std::string& from, const std::string& to);
+
 // Returns the file's bytes for blob `id`, or nullopt if they equal `blob`.
 std::optional<Bytes> convert_to_file(const Conversion& conversion, const ObjectId& id,
                                      ByteView blob);

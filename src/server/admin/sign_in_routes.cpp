@@ -107,7 +107,7 @@ void start_session(Replica& replica, net::Request& request, net::Response& respo
 
 void end_session(net::Request& /*request*/, net::Response& response) {
   clear_session_cookie(response.headers);
-  // The browser has cached files that are named by commit id.
+  // The browser's disk has cached files of repositories.
   response.headers.set("Clear-Site-Data", R"("cache")");
 }
 

@@ -256,10 +256,11 @@ class BlameWalk {
 json summarize_commit(const git::ObjectSource& objects, const git::ObjectId& id) {
   const Bytes content = objects.read(id, git::ObjectType::commit);
   const git::Commit commit = git::parse_commit(objects.get_algorithm(), content);
-  return {
-      {"author", describe_person(commit.author.substr(0, kKibibyte))},
-      {"committer", describe_person(commit.committer.substr(0, kKibibyte))},
-      {"summary", commit.message.substr(0, std::min(commit.message.find('\n'), kMaxSummaryBytes))}};
+  const auto decode_text = std::bind_front(decode_commit_text, ByteView(content));
+  const std::string summary = decode_text(commit.message.substr(0, commit.message.find('\n')));
+  return {{"author", describe_person(decode_text(commit.author.substr(0, kKibibyte)))},
+          {"committer", describe_person(decode_text(commit.committer.substr(0, kKibibyte)))},
+          {"summary", summary.substr(0, kMaxSummaryBytes)}};
 }
 
 }  // namespace

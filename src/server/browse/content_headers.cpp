@@ -38,12 +38,12 @@ std::string_view choose_content_type(std::string_view path, std::optional<std::s
   return start && !git::is_binary_content(*start) ? net::kTextContentType : net::kBinaryContentType;
 }
 
-void set_user_content_headers(bool is_immutable, net::Headers& headers) {
+void set_user_content_headers(net::Headers& headers) {
   headers.set("Content-Security-Policy", "sandbox; default-src 'none'; style-src 'unsafe-inline'");
   headers.set("X-Content-Type-Options", "nosniff");
   headers.set("Cross-Origin-Resource-Policy", "same-origin");
-  headers.set("Cache-Control",
-              is_immutable ? "private, max-age=31536000, immutable" : "private, no-cache");
+  // Also for a revision that is named by id: a browser would show a fresh copy without a token.
+  headers.set("Cache-Control", "private, no-cache");
 }
 
 }  // namespace weir::server

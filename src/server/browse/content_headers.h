@@ -13,6 +13,6 @@ namespace weir::server {
 std::string_view choose_content_type(std::string_view path, std::optional<std::string_view> start);
 
 // Sandboxes the content, keeps other sites from embedding it, and keeps it out of shared caches.
-void set_user_content_headers(bool is_immutable, net::Headers& headers);
+void set_user_content_headers(net::Headers& headers);
 
 }  // namespace weir::server

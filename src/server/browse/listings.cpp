@@ -1,5 +1,6 @@
 #include "server/browse/listings.h"
 
+#include "git/attributes/conversion.h"
 #include "git/commit.h"
 #include "git/profiles/named_profiles.h"
 #include "git/tree_diff.h"
@@ -26,12 +27,24 @@ json describe_commit(git::HashAlgorithm algorithm, const git::ObjectId& id, Byte
   return {{"id", id.to_hex()},
           {"tree", commit.tree.to_hex()},
           {"parents", std::move(parents)},
-          {"author", describe_person(commit.author)},
-          {"committer", describe_person(commit.committer)},
-          {"message", commit.message}};
+          {"author", describe_person(decode_commit_text(content, commit.author))},
+          {"committer", describe_person(decode_commit_text(content, commit.committer))},
+          {"message", decode_commit_text(content, commit.message)}};
 }
 
 }  // namespace
+
+std::string decode_commit_text(ByteView commit_content, std::string_view text) {
+  constexpr std::string_view kPrefix = "\nencoding ";
+  ByteView headers = commit_content.substr(0, commit_content.find("\n\n"));
+  const size_t offset = headers.find(kPrefix);
+  if (offset == ByteView::npos) {
+    return std::string(text);
+  }
+  headers.remove_prefix(offset + kPrefix.size());
+  const std::string encoding(headers.substr(0, headers.find('\n')));
+  return git::transcode(text, encoding, "UTF-8").value_or(Bytes(text));
+}
 
 json describe_person(std::string_view header_value) {
   const git::Person person = git::parse_person(header_value);

@@ -7,6 +7,10 @@
 
 namespace weir::server {
 
+// Converts `text`, a part of a commit, from the commit's header "encoding" to UTF-8. As in Git, it
+// stays unchanged if that fails.
+std::string decode_commit_text(ByteView commit_content, std::string_view text);
+
 // Null for no entry.
 nlohmann::json describe_entry(const RevisionReader& revision, const git::TreeEntry* entry);
 // Throws not_found.

@@ -45,8 +45,7 @@ RevisionReader RevisionReader::open(RepositoryRegistry& repositories, EdgeCache*
   std::optional<RefSnapshot> refs;
   for (const std::string_view name : list_candidate_names(location, path != nullptr)) {
     std::optional<git::ObjectId> id = git::ObjectId::try_parse_hex(name);
-    const bool is_id = id && id->get_algorithm() == repository->get_algorithm();
-    if (!is_id) {
+    if (!id || id->get_algorithm() != repository->get_algorithm()) {
       if (!refs) {
         refs = repository->read_refs();
       }
@@ -56,7 +55,7 @@ RevisionReader RevisionReader::open(RepositoryRegistry& repositories, EdgeCache*
       if (path != nullptr) {
         *path = location.substr(std::min(name.size() + 1, location.size()));
       }
-      return {repository, edge_cache, *id, is_id};
+      return {repository, edge_cache, *id};
     }
   }
   throw Error(ErrorCode::not_found, "{} {} a branch, a tag or a full object id",
@@ -64,11 +63,10 @@ RevisionReader RevisionReader::open(RepositoryRegistry& repositories, EdgeCache*
 }
 
 RevisionReader::RevisionReader(RepositoryPointer repository, EdgeCache* edge_cache,
-                               const git::ObjectId& id, bool is_named_by_id)
+                               const git::ObjectId& id)
     : repository_(std::move(repository)),
       edge_cache_(edge_cache),
       id_(id),
-      is_named_by_id_(is_named_by_id),
       objects_(repository_->open_reader({&id, 1})),
       tree_(get_root_tree(objects_, id)) {}
 

@@ -24,8 +24,6 @@ class RevisionReader {
                              const net::Request& request, std::string_view location,
                              std::string_view* path);
 
-  // Whether the same location always has the same content.
-  bool is_named_by_id() const { return is_named_by_id_; }
   // A commit, a tag or a tree.
   const git::ObjectId& get_id() const { return id_; }
   const git::ObjectId& get_tree() const { return tree_; }
@@ -49,15 +47,13 @@ class RevisionReader {
   void write_blob(const git::ObjectId& id, uint64_t offset, uint64_t length, Sink& output) const;
 
  private:
-  RevisionReader(RepositoryPointer repository, EdgeCache* edge_cache, const git::ObjectId& id,
-                 bool is_named_by_id);
+  RevisionReader(RepositoryPointer repository, EdgeCache* edge_cache, const git::ObjectId& id);
 
   void prefetch_entries(std::span<const storage::EntryLocation> entries) const;
 
   const RepositoryPointer repository_;
   EdgeCache* const edge_cache_;
   const git::ObjectId id_;
-  const bool is_named_by_id_;
   const storage::StoredObjects objects_;
   const git::ObjectId tree_;
 };

@@ -10,6 +10,7 @@
 #include "server/browse/listings.h"
 #include "server/browse/state_listings.h"
 #include "server/browse/tree_archive.h"
+#include "server/checks/portable_names.h"
 #include "server/http/json_body.h"
 #include "util/text.h"
 
@@ -27,24 +28,34 @@ constexpr std::array<ArchiveType, 2> kArchiveTypes = {{
     {".zip", "application/zip", ArchiveFormat::zip},
 }};
 
-void serve_raw_file(const BrowseRouteParts& parts, net::Request& request, net::Response& response) {
-  std::string_view path;
-  const RevisionReader revision = RevisionReader::open(
-      parts.repositories, parts.edge_cache, request, request.get_parameter("location"), &path);
+// The largest body of a file in the class browse.
+constexpr uint64_t kMaxBrowsedBytes = 4 * kMebibyte;
+
+git::PathEntry get_file_entry(const BrowseRouteParts& parts, const RevisionReader& revision,
+                              std::string_view path) {
   const auto ticket = parts.admission.admit(CostClass::browse);
   const git::PathEntry entry = revision.get_entry(path);
   if (entry.mode == git::kModeTree || entry.mode == git::kModeGitlink) {
     throw Error(ErrorCode::not_found, "{} is a {}, and not a file", quote_text(path),
                 entry.mode == git::kModeTree ? "directory" : "submodule");
   }
+  return entry;
+}
+
+void serve_raw_file(const BrowseRouteParts& parts, net::Request& request, net::Response& response) {
+  std::string_view path;
+  const RevisionReader revision = RevisionReader::open(
+      parts.repositories, parts.edge_cache, request, request.get_parameter("location"), &path);
+  const git::PathEntry entry = get_file_entry(parts, revision, path);
   const storage::ObjectInfo info = revision.get_blob_info(entry.id);
   const std::string entity_tag = fmt::format("\"{}\"", entry.id);
   const net::ContentSelection selection = select_content(request.headers, entity_tag, info.size);
+  const auto ticket = parts.admission.admit(
+      selection.length > kMaxBrowsedBytes ? CostClass::download : CostClass::browse);
   response.status = selection.status;
   set_selection_headers(selection, entity_tag, info.size, response.headers);
-  const bool has_content = selection.status / 100 == 2;
-  set_user_content_headers(has_content && revision.is_named_by_id(), response.headers);
-  if (!has_content) {
+  set_user_content_headers(response.headers);
+  if (selection.status / 100 != 2) {
     return;
   }
   if (info.is_chunked) {
@@ -84,17 +95,40 @@ void serve_archive(const BrowseRouteParts& parts, net::Request& request, net::Re
   const RevisionReader revision =
       RevisionReader::open(parts.repositories, parts.edge_cache, request,
                            file_name.substr(0, file_name.size() - type->extension.size()), nullptr);
-  const auto ticket = parts.admission.admit(CostClass::browse);
+  const auto ticket = parts.admission.admit(CostClass::download);
   TreeArchive archive(revision, parse_archive_scope(revision, request));
   if (const uint64_t byte_count = archive.get_conversion_memory_bytes(); byte_count > kMebibyte) {
     AdmissionController::RequestScope::reserve_work_memory(byte_count);
   }
-  set_user_content_headers(/*is_immutable=*/false, response.headers);
+  set_user_content_headers(response.headers);
   response.headers.set("Content-Disposition",
                        fmt::format("attachment; filename=\"{}-{:.12}{}\"",
                                    net::encode_url_component(request.get_parameter("repository")),
                                    revision.get_id(), type->extension));
   archive.write_archive(type->format, response.start_stream(type->content_type));
+}
+
+// JSON cannot hold a name that is not UTF-8, so such a FIELD gets a percent-encoded encoded_FIELD.
+void add_encoded_names(nlohmann::json& object) {
+  for (const char* field : {"name", "path", "old_path", "scope", "default_branch"}) {
+    const auto value = object.find(field);
+    if (value != object.end() && value->is_string()) {
+      if (const auto& name = value->get_ref<const std::string&>(); !is_utf8(name)) {
+        object[fmt::format("encoded_{}", field)] = net::encode_url_component(name);
+      }
+    }
+  }
+}
+
+void send_result(net::Response& response, nlohmann::json result) {
+  add_encoded_names(result);
+  for (nlohmann::json& value : result) {
+    if (value.is_array()) {
+      std::ranges::for_each(value, add_encoded_names);
+    }
+  }
+  set_user_content_headers(response.headers);
+  send_json(response, result);
 }
 
 // One request of the JSON API.
@@ -177,8 +211,7 @@ void serve_json(const BrowseRouteParts& parts, const JsonEndpoint& endpoint, net
       RevisionReader::open(parts.repositories, parts.edge_cache, request,
                            request.get_parameter("location"), endpoint.has_path ? &path : nullptr);
   const auto ticket = parts.admission.admit(CostClass::browse);
-  set_user_content_headers(/*is_immutable=*/false, response.headers);
-  send_json(response, endpoint.answer_query({parts, request, revision, path}));
+  send_result(response, endpoint.answer_query({parts, request, revision, path}));
 }
 
 void serve_state_page(const BrowseRouteParts& parts,
@@ -186,15 +219,13 @@ void serve_state_page(const BrowseRouteParts& parts,
                       net::Request& request, net::Response& response) {
   const RefSnapshot refs = parts.repositories.get_repository(request)->read_refs();
   const auto ticket = parts.admission.admit(CostClass::browse);
-  set_user_content_headers(/*is_immutable=*/false, response.headers);
-  send_json(response, list_page(refs, request));
+  send_result(response, list_page(refs, request));
 }
 
 void serve_repositories(const BrowseRouteParts& parts, net::Request& request,
                         net::Response& response) {
   const replication::StatePtr state = parts.repositories.get_replica().read_current_state();
-  set_user_content_headers(/*is_immutable=*/false, response.headers);
-  send_json(response, list_readable_repositories(*state, request));
+  send_result(response, list_readable_repositories(*state, request));
 }
 
 }  // namespace

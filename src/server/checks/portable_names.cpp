@@ -47,6 +47,10 @@ bool is_device_name(std::string_view name) {
 
 }  // namespace
 
+bool is_utf8(std::string_view text) {
+  return is_ascii(text) || fold_unicode(text);
+}
+
 std::string fold_name(std::string_view name) {
   if (std::optional<std::string> folded = is_ascii(name) ? std::nullopt : fold_unicode(name)) {
     return std::move(*folded);
@@ -70,7 +74,7 @@ std::string_view find_name_defect(std::string_view name) {
   if (name.size() > kMaxNameBytes) {
     return "a name has at most 255 bytes";
   }
-  if (!is_ascii(name) && !fold_unicode(name)) {
+  if (!is_utf8(name)) {
     return "macOS allows only names in UTF-8";
   }
   return {};

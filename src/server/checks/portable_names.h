@@ -7,6 +7,8 @@
 
 namespace weir::server {
 
+bool is_utf8(std::string_view text);
+
 // Returns the same text for names or paths that differ only in case or in Unicode normalization.
 // In text that is not UTF-8 it folds only ASCII letters.
 std::string fold_name(std::string_view name);

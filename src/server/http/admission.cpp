@@ -71,8 +71,8 @@ struct AdmissionController::Suspension {
 };
 
 std::string_view to_string(CostClass cost_class) {
-  constexpr std::array<std::string_view, kCostClassCount> kNames = {"small", "push", "bulk",
-                                                                    "watch", "browse"};
+  constexpr std::array<std::string_view, kCostClassCount> kNames = {"small", "push",   "bulk",
+                                                                    "watch", "browse", "download"};
   return kNames.at(static_cast<size_t>(cost_class));
 }
 
@@ -81,6 +81,11 @@ std::string_view to_string(CostClass cost_class) {
 AdmissionOptions AdmissionOptions::make_default(size_t core_count) {
   const size_t bulk_count =
       std::clamp<size_t>(compute_default_budget() / kMemoryPerBulkResponse, 4, 1024);
+  // An archive or a blame keeps a core busy, and pushes and syncs need the others.
+  const AdmissionLimits browse_limits{
+      .max_running_count = std::max<size_t>(kMinBrowseRunningCount, core_count / 2),
+      .max_admitted_count = std::min<size_t>(bulk_count, 128),
+      .max_queued_count = 256};
   return {{{
               // Small requests and pushes mostly wait for the log, so many of them run at once.
               {.max_running_count = 512,
@@ -93,10 +98,9 @@ AdmissionOptions AdmissionOptions::make_default(size_t core_count) {
               {.max_running_count = kDefaultWatchSlotCount,
                .max_admitted_count = kDefaultWatchSlotCount,
                .max_queued_count = 16},
-              // An archive keeps a core busy, and pushes and syncs need the others.
-              {.max_running_count = std::max<size_t>(kMinBrowseRunningCount, core_count / 2),
-               .max_admitted_count = std::min<size_t>(bulk_count, 128),
-               .max_queued_count = 256},
+              browse_limits,
+              // A download holds its slot for as long as its client reads, and pages must not wait.
+              browse_limits,
           }},
           /*adapts_bulk_limit=*/true};
 }

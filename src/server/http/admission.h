@@ -25,11 +25,12 @@ namespace weir::server {
 enum class CostClass {
   small,  // Refs, plans and a few objects.
   push,
-  bulk,    // Packs, slices and large blobs.
-  watch,   // Requests that only wait for a change.
-  browse,  // Single files and archives, by path.
+  bulk,      // Packs, slices and large blobs.
+  watch,     // Requests that only wait for a change.
+  browse,    // The browse API, and small files by path.
+  download,  // Archives, and large files by path.
 };
-inline constexpr size_t kCostClassCount = 5;
+inline constexpr size_t kCostClassCount = 6;
 
 std::string_view to_string(CostClass cost_class);
 

@@ -12,6 +12,10 @@ const MAX_LINE_COUNT = 20_000;
 const MAX_IMAGE_BYTES = 32 << 20;
 // Git calls a file binary if it has a NUL among this many first bytes.
 const BINARY_PROBE_BYTES = 8000;
+const ENCODINGS_BY_BYTE_ORDER_MARK = new Map([
+  [0xfffe, "utf-16le"],
+  [0xfeff, "utf-16be"],
+]);
 
 // By file name or extension, where highlight.js does not know that as an alias.
 const LANGUAGES = new Map([
@@ -52,11 +56,11 @@ export async function fetchFileText(
     signal: context.signal,
   });
   const bytes = new Uint8Array(await response.arrayBuffer());
-  const isUtf16 = bytes[0] === 0xff && bytes[1] === 0xfe;
-  if (!isUtf16 && bytes.subarray(0, BINARY_PROBE_BYTES).includes(0)) {
+  const encoding = ENCODINGS_BY_BYTE_ORDER_MARK.get(bytes[0] * 256 + bytes[1]);
+  if (!encoding && bytes.subarray(0, BINARY_PROBE_BYTES).includes(0)) {
     return null;
   }
-  const lines = new TextDecoder(isUtf16 ? "utf-16le" : "utf-8").decode(bytes).split(/\r?\n/);
+  const lines = new TextDecoder(encoding).decode(bytes).split(/\r?\n/);
   if (lines.at(-1) === "") {
     lines.pop();
   }

@@ -23,9 +23,9 @@ function renderChoices(context: ViewContext, commitId: string, profile: string):
   const { repository, revision } = context;
   const isDefault = revision === shortenRefName(repository.default_branch);
   const words = ["weir", "clone", getCloneUrl(context)];
-  words.push(
-    ...(isDefault || isCommitId(revision) ? [] : ["--branch", revision.replace(/^tags\//, "")]),
-  );
+  if (!isDefault) {
+    words.push(isCommitId(revision) ? "--revision" : "--branch", revision.replace(/^tags\//, ""));
+  }
   words.push(...(profile ? ["--profile", profile] : []));
   const query = profile ? { profile } : { path: context.route.path };
   const subject = profile ? "the profile" : query.path ? "this directory" : "all files";

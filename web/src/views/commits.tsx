@@ -17,7 +17,11 @@ function renderChange({ change, old_path: oldPath }: HistoryItem): Child {
   return [
     change === "added" && <span class="badge added">Added</span>,
     change === "deleted" && <span class="badge removed">Removed</span>,
-    oldPath && <span class="badge modified">Renamed from {oldPath}</span>,
+    oldPath && (
+      <span class="badge modified">
+        {change === "copied" ? "Copied" : "Renamed"} from {oldPath}
+      </span>
+    ),
   ];
 }
 
