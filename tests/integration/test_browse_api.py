@@ -155,6 +155,8 @@ def test_search_finds_each_matching_file_once(project, limit):
     files = make_random_files(random.Random(limit)) | {"Art/A.B": "upper case"}
     # These names exceed one block of the index, and those of each subdirectory do not.
     files |= {f"wide/{index % 3}/{index:0200}": "" for index in range(400)}
+    # More subdirectories than one parallel batch, and some are equal trees.
+    files |= {f"many/{index}/{index % 100}.b": "" for index in range(150)}
     files["wide/1/deep/a.b"] = "in a later block"
     project.origin.commit(files | {"a.b-module": make_submodule("1" * 40)})
     for query in ("b", "a.B", "a0/a", "art/", "039", "wide/1/9", "absent"):

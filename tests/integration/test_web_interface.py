@@ -312,6 +312,7 @@ def test_direction_override_is_visible_and_big_endian_text_is_decoded(project, b
     browser.open_url(project.page_url)
     browser.click_element("main .row", r"photo\u202egnp.exe")
     browser.wait_for_texts(".line code", [r"a\u2066b"])
+    assert browser.list_texts(".segments a") == ["Text"]
 
 
 def test_history_names_a_copy_and_a_permalink_clones_its_commit(project, browser):

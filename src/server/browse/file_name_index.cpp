@@ -1,7 +1,11 @@
 #include "server/browse/file_name_index.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/strings/ascii.h>
+#include <tbb/parallel_for_each.h>
+#include <tbb/task_arena.h>
 
+#include <atomic>
 #include <cstring>
 
 #include "server/browse/listings.h"
@@ -17,6 +21,9 @@ constexpr uint64_t kMaxBlockBytes = 64 * kKibibyte;
 // kMaxScannedBytes of blocks, and a request fails after kMaxReadBytes of trees.
 constexpr uint64_t kMaxScannedBytes = 256 * kMebibyte;
 constexpr uint64_t kMaxReadBytes = 2 * kGibibyte;
+// Subtrees of a directory above kMaxParallelDepth are built on all cores, this many at a time.
+constexpr size_t kParallelSubtreeCount = 64;
+constexpr size_t kMaxParallelDepth = 5;
 
 std::string fold_case(std::string_view text) {
   std::string result(text);
@@ -50,13 +57,35 @@ class FileNameIndex::BlockLoader {
   std::shared_ptr<const NameBlock> load_block(const git::ObjectId& tree, size_t depth) {
     std::shared_ptr<const NameBlock> block = cache_.find(tree);
     if (!block) {
-      block = build_block(tree, depth);
+      block = tbb::this_task_arena::isolate([&] { return build_block(tree, depth); });
       cache_.insert(tree, block, block->size_bytes);
     }
     return block;
   }
 
  private:
+  using BlockMap = absl::flat_hash_map<git::ObjectId, std::shared_ptr<const NameBlock>>;
+
+  // Returns the blocks of the first few of `subtrees`, which is not empty. It does not cache them.
+  BlockMap load_next_children(std::span<const NamedTree> subtrees, size_t depth) {
+    const size_t max_count = depth <= kMaxParallelDepth ? kParallelSubtreeCount : 1;
+    BlockMap children;
+    for (const NamedTree& subtree : subtrees.first(std::min(subtrees.size(), max_count))) {
+      children[subtree.id] = cache_.find(subtree.id);
+    }
+    const auto build_child = [&](BlockMap::value_type& child) {
+      child.second = child.second ? child.second : build_block(child.first, depth);
+    };
+    if (children.size() == 1) {
+      build_child(*children.begin());
+    } else {
+      // An exception in an outer loop would otherwise end this one silently, with null blocks.
+      tbb::task_group_context context(tbb::task_group_context::isolated);
+      tbb::parallel_for_each(children, build_child, context);
+    }
+    return children;
+  }
+
   // Caches the blocks of `other_subtrees` in the result, and not the result itself.
   std::shared_ptr<const NameBlock> build_block(const git::ObjectId& tree, size_t depth) {
     git::check_tree_depth(depth);
@@ -65,9 +94,13 @@ class FileNameIndex::BlockLoader {
     whole->append_block("", *root);
     // The children that are in `whole`. They are cached only if that becomes too large.
     std::vector<std::pair<git::ObjectId, std::shared_ptr<const NameBlock>>> merged_children;
-    for (const NamedTree& subtree : root->other_subtrees) {
-      std::shared_ptr<const NameBlock> child = cache_.find(subtree.id);
-      child = child ? child : build_block(subtree.id, depth + 1);
+    BlockMap children;
+    for (size_t index = 0; index < root->other_subtrees.size(); ++index) {
+      const NamedTree& subtree = root->other_subtrees[index];
+      if (!children.contains(subtree.id)) {
+        children = load_next_children(std::span(root->other_subtrees).subspan(index), depth + 1);
+      }
+      const std::shared_ptr<const NameBlock> child = children.at(subtree.id);
       merged_children.emplace_back(subtree.id, child);
       if (whole && child->other_subtrees.empty() &&
           whole->size_bytes + child->size_bytes <= kMaxBlockBytes) {
@@ -110,7 +143,7 @@ class FileNameIndex::BlockLoader {
 
   LruCache<git::ObjectId, NameBlock>& cache_;
   const git::ObjectSource& objects_;
-  uint64_t read_bytes_ = 0;
+  std::atomic<uint64_t> read_bytes_ = 0;
 };
 
 // A cursor is a directory's path with its final slash, a NUL, and a file's name. So cursors compare

@@ -38,6 +38,8 @@ const LANGUAGES = new Map([
 export interface FileText {
   lines: string[];
   isTruncated: boolean;
+  // Git takes such a file for binary, so it has no blame.
+  isUtf16: boolean;
 }
 
 export function isImagePath(path: string): boolean {
@@ -65,7 +67,7 @@ export async function fetchFileText(
     lines.pop();
   }
   const isTruncated = size > MAX_TEXT_BYTES || lines.length > MAX_LINE_COUNT;
-  return { lines: lines.slice(0, MAX_LINE_COUNT), isTruncated };
+  return { lines: lines.slice(0, MAX_LINE_COUNT), isTruncated, isUtf16: Boolean(encoding) };
 }
 
 // Each of `cells` holds one line of the file `path` as plain text, which stays if this fails.

@@ -62,13 +62,13 @@ export function FileCard(props: {
   );
 }
 
-export function renderFileTabs(context: ViewContext, currentLabel: string): Child {
+export function renderFileTabs(context: ViewContext, currentLabel: string, hasBlame = true): Child {
   const { path } = context.route;
   const hasPreview = /\.(md|svg)$/i.test(path);
   const urls = {
     Preview: hasPreview && context.makeUrl("tree", path),
     Text: context.makeUrl("tree", path, { text: Number(hasPreview) }),
-    Blame: context.makeUrl("blame", path),
+    Blame: hasBlame && context.makeUrl("blame", path),
   };
   return Object.entries(urls).map(
     ([label, url]) =>
@@ -118,7 +118,7 @@ export async function renderFile(context: ViewContext, commitId: string, entry: 
     facts.unshift(formatCount(text.lines.length, "line"));
   }
   const isPreview = allowsPreview && /\.md$/i.test(path);
-  return renderCard(renderFileTabs(context, isPreview ? "Preview" : "Text"), [
+  return renderCard(renderFileTabs(context, isPreview ? "Preview" : "Text", !text.isUtf16), [
     isPreview ? (
       await renderMarkdown(context, commitId, path, text.lines.join("\n"))
     ) : (
