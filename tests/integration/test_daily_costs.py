@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 from support import run_weir
 from support.git import Git, find_git_program
+from support.listings import list_file_sizes
 from support.mounts import MeteredOrigin
 from support.programs import make_environment
 from support.users import HERO
@@ -132,6 +133,7 @@ def test_evict_frees_the_copies_of_committed_files_in_a_mount(origin, daemon):
     (workspace.path / "private").chmod(0o600)
     inodes = {name: (workspace.path / name).stat().st_ino for name in kept_names}
     copies = Path(workspace.get_output("rev-parse", "--absolute-git-dir"), "weir-virtual/files")
+    assert max(list_file_sizes(copies, "*")) >= MEBIBYTE
 
     with open(workspace.path / "open", "ab") as open_file:
         assert workspace.get_json("evict")["freed_bytes"] >= 2 * MEBIBYTE
@@ -143,7 +145,7 @@ def test_evict_frees_the_copies_of_committed_files_in_a_mount(origin, daemon):
     assert workspace.get_git_status() == [" M edited", " M open", "M  staged", "?? untracked"]
     workspace.run_weir("unmount")
     run_weir("mount", workspace.path)
-    wait_until(lambda: all(path.stat().st_size < 1000 for path in copies.iterdir()), "no copy")
+    wait_until(lambda: all(size < 1000 for size in list_file_sizes(copies, "*")), "no copy")
     assert {name: (workspace.path / name).read_bytes() for name in files} == files
 
 
