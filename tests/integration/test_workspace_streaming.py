@@ -9,7 +9,7 @@ import pytest
 from support.fault_points import EXIT_CODES, list_temporary_files, record_calls, try_fault_points
 from support.metering_proxy import MeteringProxy, ScriptedProxy
 from support.programs import inject_faults
-from support.workspaces import Workspace, make_link, read_working_tree
+from support.workspaces import Origin, Workspace, make_link, read_working_tree
 
 WITHOUT_BLOBS = {
     "GIT_CONFIG_COUNT": "1",
@@ -118,7 +118,9 @@ def test_workspaces_without_a_second_copy_share_one_download(origin, tmp_path):
     assert sync(workspaces[2]) > 12_000_000
 
 
-def test_concurrent_syncs_download_once_and_leave_a_bounded_store(origin, cluster, tmp_path):
+def test_concurrent_syncs_download_once_and_leave_a_bounded_store(git, start_cluster, tmp_path):
+    cluster = start_cluster(voters=1)  # A hedge to a second node would repeat a slow piece.
+    origin = Origin(git, tmp_path, cluster.get_url(cluster.create_repository()))
     generator = random.Random(4)
     commits = [
         origin.commit(
