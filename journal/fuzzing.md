@@ -2,8 +2,8 @@
 
 ## The targets
 
-One binary holds all 66 targets, as rows of a table, so a new wire message costs one line. A binary for each target
-would link the whole server 66 times. The ordinary build compiles the table and checks that each parser accepts
+One binary holds all 75 targets, as rows of a table, so a new wire message costs one line. A binary for each target
+would link the whole server that many times. The ordinary build compiles the table and checks that each parser accepts
 its seeds; that check caught two wrong seeds at once, which would have left their fuzzers at the first field.
 
 Three obstacles would have stopped mutation before it reached any logic:
@@ -52,3 +52,14 @@ checkout at the depth limit, whose instrumented frames exceed a worker's stack.
 One later run failed in 180 processes with a `bad-free` at the start of `weir`. The cause was the linker option
 `--exclude-libs,ALL`, added for a faster start, which hid the sanitizer's `malloc` from the shared libraries.
 Sanitizer builds now link without it.
+
+## The code of release 0.6.0
+
+Eight targets are new: the path index, the copied history index, a backup's records, networks, the sparse index's directories, the file monitor's extension, signed pieces and a host's request.
+The last has only the request's encodings and credential. These and 16 others ran for 60 or 120 s each, with 80,000 to 1.2 million inputs.
+
+| Run | Result |
+|---|---|
+| Fuzzers | **A leak.** oneTBB does not destroy the items that a pipeline has queued when a stage throws. A damaged history index showed it, but a failed merge of segments leaked in the same way, up to four batches for each core. `run_pipeline` now owns the items |
+| TSan, about 290 runs of tests of bundles, hosts, admission, edges, following, history, import and sign-in | No race in this project's code. One report is inside OpenSSL, which copies a shared TLS session while another thread later frees it. By reading, an atomic reference count orders the two, so it is suppressed |
+| ASan and UBSan, 161 tests of most of those parts | No report |
