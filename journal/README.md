@@ -174,6 +174,7 @@ later one supersedes says so at its top.
 - [Rare test failures: finding them before CI does](rare-failures.md)
 - [A check of daily work](check-daily-work.md)
 - [A check of the storm's path](check-storm.md)
+- [A check of sign-in, files over HTTP and the web interface](check-web.md)
 - [Fault testing](fault-testing.md)
 - [A check of the fault tests that were changed after a failure](changed-fault-tests.md)
 - [Review of the cluster's promises](review-cluster.md)

@@ -42,7 +42,7 @@ A search that matches nothing, in 2 million files and 143,000 directories. CPU t
 The first guess was that `std::string::find` is slow for a common first letter. It is, but `memmem` gained nothing on strings of 300 bytes: `perf` showed a third of the time in the cache's lookups, and the rest in
 short scans of scattered memory. One list for each commit was not built, since a trunk with a push a second would never hit it. Keyed by tree, a new commit rebuilds only the blocks that it changes.
 
-The blocks make the first search read the whole tree, even if its page fills early. Building them at a node's start, or in parallel, would hide that second, and take memory or cores from nodes that nobody browses.
+The blocks make the first search read the whole tree, even if its page fills early. Building them at a node's start would take memory from nodes that nobody browses. They are [built in parallel](check-web.md#the-first-search).
 
 ## Times
 
