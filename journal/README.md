@@ -6,10 +6,12 @@ later one supersedes says so at its top.
 
 ## Results
 
+- [The targets of 0.6.0: met, missed and not run](targets-0.6.0.md)
 - [Ordinary work against release 0.5.0](against-0.5.0.md)
 - [A first review of bundles, admission, sites, sign-in and the barrier](review-0.6.0.md)
 - [Small operations against release 0.2.0](against-0.2.0.md)
 - [The targets of 0.2.0: met, missed and not run](targets-0.2.0.md)
+- [The figures of releases 0.3.0 to 0.5.0](figures-0.5.0.md)
 - [The figures of release 0.2.0](figures-0.2.0.md)
 - [The figures of release 0.1.0](figures-0.1.0.md)
 

@@ -2,7 +2,7 @@
 
 The aim was that [bundles](bundles.md), [the single pass](single-pass.md), [admission](admission.md) and [the platform layer](platform.md) make a lone small sync, a cold clone and
 `git blame` no slower. The small sync and the blame are no slower, and the first clone of the preset `full` is level. Two figures of `common-paths` were slower in all three pairs of runs:
-`git add` by 25% and the clone of 100,000 tiny files by 6%. Their ranges overlap those of 0.5.0 narrowly, so three runs neither prove nor exclude a regression. Neither was profiled here; [the first clone was, later](agent-floor-gap.md#the-first-clone-against-050).
+`git add` by 25% and the clone of 100,000 tiny files by 6%. Their ranges overlap those of 0.5.0 narrowly, and [four more pairs](#common-paths-again) repeated neither. Neither was profiled here; [the first clone was, later](agent-floor-gap.md#the-first-clone-against-050).
 
 Release 0.5.0 (51e6b297) and 090b4d88 alternated three times, 0.5.0 first, with no warm-up, on an otherwise empty VM with 32 vCPUs (AMD EPYC), ext4 and Git 2.39.5.
 Each used its own servers, client and harness, with three voters on loopback and no TLS. The tables list every run in order, in wall time.
@@ -23,6 +23,25 @@ The second run of 0.5.0 waited 6.3 s for the host's CPUs and the others at most 
 | A small `git push` | 41.0, 47.5, 46.5 | 36.4, 36.6, 40.9 | 0.79 |
 
 `git add` is one sample in each run, and took 183 to 342 ms in an earlier measurement of 0.5.0. The clone is one sample too; its pairs differ by 3%, 2% and 18%.
+
+## `common-paths` again
+
+The same command on the same kind of VM, with 728a27e2. It alternated with 0.5.0 four times, 0.5.0 first.
+
+| Milliseconds | 0.5.0 | New | Ratio of the medians |
+|---|---|---|---|
+| `git commit` | 128, 139, 138, 166 | 173, 174, 184, 144 | **1.25** |
+| `git status` in a profile of 2,000 files | 37.7, 39.3, 48.0, 49.7 | 43.0, 42.3, 48.8, 48.9 | 1.05 |
+| `weir sync` of 40,000 files | 983, 1,160, 1,120, 1,240 | 1,050, 1,140, 1,300, 1,210 | 1.03 |
+| `git status` | 119, 124, 140, 145 | 134, 128, 144, 138 | 1.03 |
+| 10,000 opens and reads of cached files in a mount | 1,840, 2,200, 2,300, 2,400 | 1,820, 1,870, 2,240, 2,390 | 0.91 |
+| A small `git push` | 37.9, 41.4, 44.0, 44.6 | 37.6, 34.0, 39.8, 38.7 | 0.89 |
+| `weir clone` | 2,330, 1,450, 1,890, 1,820 | 1,600, 1,570, 1,770, 1,590 | 0.86 |
+| `git add` of 200 new files | 186, 327, 276, 308 | 246, 316, 239, 254 | 0.86 |
+| `git ls-remote` | 18.1, 19.5, 20.8, 20.7 | 14.8, 14.8, 18.4, 18.7 | 0.83 |
+
+`git add` and the clone are now on the other side of 1, so their first ratios were probably noise. `git commit` was slower in three pairs of four, and level in the first series; it was not profiled.
+Only the ref read and the small push were faster in both series.
 
 ## Small syncs, blame and cold clones
 
@@ -46,5 +65,17 @@ A script that is not in the repository called the harness, with one new cluster 
 - **The clones** are of `bench/run generate --preset full --seed 5201`, at the commit before the 40,000-file merge, each with an empty host store. A figure is one sample, taken after `sync(2)`.
   The first clone is the servers' first after the push; their files were still in the page cache. `weir verify --clean` passed after each sync across the merge.
 - **An agent** syncs with `--force --clean`. The new build clones it with `--agent`, which 0.5.0 lacks, so these rows compare two kinds of workspace.
+
+## A large file
+
+`bench/run large-files --git git --sizes 1000000000 --sides weir --runs 1`, with 0.5.0 and f3284272 alternately, 0.5.0 first. Three voters and the client shared three cores, on tmpfs, at a load average of 120 to 145 on 32 cores.
+
+| | Seconds: 0.5.0 | New | Client's MB: 0.5.0; new | A voter's MB: 0.5.0; new |
+|---|---|---|---|---|
+| Add | 2.76, 2.05, 1.30 | 2.52, 1.37, 1.43 | 28; 28 | |
+| Push | 9.13, 9.47, 7.94 | 7.88, 6.80, 7.02 | 77; 99 | 69; 52 |
+| Clone | 3.80, 3.42, 3.51 | 3.38, 2.82, 3.19 | 153; 91 | 56; 38 |
+
+Three runs of the new build alone, at a load average near 175, took 2.5 to 2.9, 8.8 to 9.2 and 4.6 to 5.0 s, so the load matters more than the release.
 
 Not measured: a declared site, TLS, distant links, two cores, a tree of 2 million files, the cold clone of the preset `deep`, and one release's client against the other's servers.

@@ -37,7 +37,7 @@ virtual files; real files, 0.1.0, virtual files, Git; real files, 0.1.0, virtual
   the others. A push needs only two copies, so the storm starts before the third. That was not changed.
 
 ## Final runs
-Commit adfb3f6; the figures are in [docs/performance.md](../docs/performance.md). Five sides three times take 35 minutes on one fleet, so three
+Commit adfb3f6; the figures are in [figures-0.2.0.md](figures-0.2.0.md). Five sides three times take 35 minutes on one fleet, so three
 fleets of 43 machines ran at once, for 11 minutes. Each ran all five sides, starting with another one, so every ratio comes from one set of machines.
 
 - Every side was faster than in the first runs, 0.1.0 and Git too. Only the ratios can be compared.

@@ -218,7 +218,7 @@ from 0 to 151 and 365. The workspaces and the cluster were not renewed between t
 
 Against 0.5.0's 351 s with default settings, the worst storm is 3.6 times as fast. That run was on other VMs of the same kind, with default workspaces and no site, so the gain belongs to the site, `--agent` and this release's code together.
 
-**Not run with this build:** a storm without a site, default workspaces, `art`, Git, a fault at the peak, 500 machines, and the other traffic of `fleet`. The time allowed for the machines was used up.
+**Not run with this build:** a storm without a site, default workspaces, `art`, Git, a fault at the peak, 500 machines, and the other traffic of `fleet`.
 
 ## The slowdown from storm to storm
 **Question.** Why was each storm slower than the one before, and what fills the first 27 s? It needs 15 trees that exceed a machine's memory, on a virtual disk. Two agent machines are enough.

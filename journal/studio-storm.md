@@ -186,7 +186,7 @@ An agent receives 1.61 MB in 19 to 20 requests on both sides. In the medians, p9
 One more storm ran 70e1e6a on another idle VM, with verified trees and no failure: p50 4.13 s, p99 **5.45 s**, and 38.6 CPU-ms for each agent. A small push's p99 was 69 ms, a blob read's 46 ms, and the merge's push took 2.73 s.
 It had no pair, so it does not show whether the VM or the later fixes cost the 9 to 19% of p99 over ab0d547. The old code's small syncs were 3 to 4% slower on that VM.
 
-**The 4.1 s above was not reproduced**, and docs/performance.md has the worst of these four storms. The old code is slower here too, and equals its later series. I did not separate the host's variation from the different loading.
+**The 4.1 s above was not reproduced**, and [figures-0.5.0.md](figures-0.5.0.md#the-studios-shape) has the worst of these four storms. The old code is slower here too, and equals its later series. I did not separate the host's variation from the different loading.
 
 ### Mass clones
 A twelfth of the fleet, on the busy machine: 250 clones of 97 MB with 8 requests each, three voters with a twelfth of the slots, queue and connections, and one link of 1,150 Mbit/s. The bytes need 169 s of it.

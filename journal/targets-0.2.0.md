@@ -1,6 +1,6 @@
 # The targets of 0.2.0
 
-Each target that was set for this release, beside what was seen. [docs/performance.md](../docs/performance.md) has the methods.
+Each target that was set for this release, beside what was seen. [figures-0.2.0.md](figures-0.2.0.md) has the methods.
 "One run" marks a result that was not repeated; the storm's targets asked for the worst of three runs.
 
 ## Virtual workspaces and the host store

@@ -1,0 +1,135 @@
+# The targets of 0.6.0
+
+Each target that was set for this release, beside what was measured. The linked pages have the methods and the builds. Most runs on one machine shared it with builds and tests, at load averages of 50 to 700 on 32 cores.
+*Not run* also covers a target that was only simulated, or measured only on a smaller case; its row says which.
+
+## The full storm
+
+On two-core VMs, with one site declared, `--agent` workspaces and TLS. The ratios decide, since the sets of VMs differ in speed.
+
+| Target | Measured | Result |
+|---|---|---|
+| 3,000 agents: p99 within 2 times the floor's | [111 and 113 s: 1.59 and 1.72 times](storm-table.md#200-machines) | Met |
+| 200 agents: within 2 times the floor's | [8.0 and 7.3 s: 1.59 and 2.04 times](storm-table.md#200-machines) | **Missed** in one of two storms: [the files wait for the last byte, and the first host feeds the site](lone-download.md#what-stands-in-the-way) |
+| The same with default workspaces | [5.5 s: 1.42 times](storm-table.md#200-machines), once | Met |
+| 200 agents: 25 times faster than Git's 112 s | [14 times](storm-table.md#200-machines), with Git on other VMs | **Missed**: it needs 4.5 s, and the floor took 3.6 to 5.0 |
+| 500 machines within 1.25 times 100 | | Not run |
+| `art` on 200 machines: within 2 times the floor's | [38 s: 1.42 times](storm-table.md#200-machines), once. The floor had more uncached bases | Met |
+| A voter loses power, and a tenth of the hosts fail: no healthy sync fails, and p99 grows by at most 30% | [None failed](storm-table.md#200-machines). 3,000 agents: 95 s against 113. 200 agents: 9.0 s against 8.0 and 7.3, on other merges | Met with a paused voter; not run with a power loss. In the simulation [a lost tracker or a slow first host](piece-scheduler.md#faults-from-the-start-in-a-small-site) costs more |
+| No site: p99 within 1.2 times the links' limit | [217 s: 1.40 times](storm-table.md#200-machines), once | **Missed**: the last machines had 15 trees to write at once. [A new order](admission.md#a-machines-agents-and-small-syncs) gives 1.09 to 1.13 in a simulation |
+| No site: p50 at most 0.6 of p99, and 4 connections | [0.44, and 3.2](storm-table.md#200-machines) | Met |
+| Beside any storm, a small push in 1 s and a ref read in 0.2 s | [At most 0.95 s and 0.089 s at p99](storm-table.md#200-machines) | Met |
+
+## One agent
+
+| Target | Measured | Result |
+|---|---|---|
+| CPU time within 1.5 times the floor's | [1.64 times with a cached tree, and 1.36 without](agent-floor-gap.md#the-result-on-full). [1.72 for `art-4gb`](agent-floor-gap.md#direct-io-for-large-files), once | **Missed** but for uncached trees: the status calls, leases, directories and stored pieces, each of which a promise needs |
+| Bytes written within 1.1 times the files and the bytes received | [641 and 652 MB](storm-table.md#200-machines), for about 515 MB of files and 90 and 97 received: 1.06 and 1.07 times. A default workspace writes 894 MB | Met with `--agent`. **Missed** by default: a pack holds each delta's base |
+| 300 MB of memory, also for 12 GB | [112 MB for `full`, 249 MB for `art`, and 398 to 438 MB for 11.1 GB in 135,000 files](agent-floor-gap.md#memory) | Met for 40,000 files. **Missed** for 135,000: about 1 KB for each file |
+| An idle disk within 1.3 times the tree | [1.08 to 1.18 times](agent-floor-gap.md#memory), without peers | Met |
+| 100 agents on a busy disk: half the write requests, and faster than Git | [123,000 against 281,000; 8.0 s against 20.4](agent-floor-gap.md#100-agents-on-one-busy-disk) | Met, on a device with no limit of requests |
+| A profile of `studio`: 0.3 CPU-seconds | [0.36 and 0.37](agent-floor-gap.md#a-profile-of-studio) | **Missed**: the status of 57,725 files, and the listing for `--clean` |
+| The same: 25 MB written | [20 MB](agent-critical-path.md) | Met |
+| A second author tries to make the floor faster | [Five changes; the best saved 7 to 9%](storm-floor.md#a-second-authors-attempt) | Done |
+| The choice of sources among 10,000 hosts, in a simulation | [Every healthy host finished](piece-scheduler.md#what-the-simulation-changed) | Done |
+
+## Bundles
+
+The agents that measure the nodes' CPU time are simulated clients of real nodes.
+
+| Target | Measured | Result |
+|---|---|---|
+| 10 ms of server CPU time for a profile agent, or 1.5 times nginx | [One voter: 20 ms in a first storm, and 7.6 and 8.2 in a repeated one](tree-bundles.md#results). [Three voters: 21 and 25 ms](bundles.md#the-nodes-cost-measured-again). nginx was not run beside them | **Missed** in a first storm: most short intervals have one reader, and each voter cuts them |
+| 3,000 such agents beside 9,000 watchers: p99 of 5 s | | Not run |
+| A merge ten times the memory caches: 1.3 times the CPU time | [0.85 to 1.15 times](bundles.md#the-nodes-cost-measured-again). The page cache was not bounded | Met |
+| An agent's bytes within 1.2 times the direct difference at p50, on all traffic | [0.76 to 1.08 with 16 agents](hard-traffic.md#sixteen-agents). Alone on PostgreSQL, [1.27 from a base of 30 commits, and at most 1.07 otherwise](hard-traffic.md#postgresql) | **Missed** for that move: its commits, and the ids of intermediate versions. Met for the others |
+| Nodes send each piece 1.2 times to a site with peers, under a moving trunk | [31.7 MB for 33.4 MB of distinct pieces](hard-traffic.md#sixteen-agents), with `weir.peerNetwork` | Met with that setting. Not counted with a site alone |
+| Nodes send at most twice the distinct content | [A moving trunk: 2.1 and 4.3 times. Empty machines: 0.9 and 0.7](hard-traffic.md#sixteen-agents). With a site alone, 5.7 and 3.3 | Met for empty machines with `weir.peerNetwork`. Otherwise **missed**: content is in several pieces, and a site's hosts near an idle node share only in a burst |
+| p99 5 times as fast as Git on each kind of traffic | [A moving trunk: 15 and 10 times. Empty machines: 7 and 4](hard-traffic.md#sixteen-agents), on four cores and loopback | **Missed** for PostgreSQL's empty machines, where the cores bind; met in three. Not run for old bases, or on limited links |
+| 200 followers within 1.5 times the floor without a download | [Eight on one machine](following.md#agents-and-a-watch) | Not run |
+| 8,500 watchers on 0.3 cores, none refused | [0.21 and 0.22 cores, and none closed](admission.md#measured); 0.53 with pushes | Met while idle |
+| 80 ms of server CPU time for a shallow agent of stock Git | [99 and 84 ms in first storms, and 70 in a repeated one](bundles.md#the-nodes-cost-measured-again) | **Missed** in a first storm: the SHA-1 and the cipher of 31 MB |
+| A lone small sync and `git blame` no slower than in 0.5.0 | [0.84 and 0.96 times](against-0.5.0.md#small-syncs-blame-and-cold-clones) | Met |
+| A cold clone no slower | [1.00 times on 32 idle cores](against-0.5.0.md#small-syncs-blame-and-cold-clones), and [1.07 on four shared ones](agent-floor-gap.md#the-first-clone-against-050) | **Missed** on four cores: one thread cuts the snapshot, and a piece is stored before it is sent |
+| Fewer mechanisms that move objects | [Eleven in place of thirteen](tree-bundles.md#count) | Met |
+| Fewer lines in them | [10,903 in place of 7,694](tree-bundles.md#count) | **Missed**: the cutter and the cache of trees stayed, and the client's chain is new |
+| Mounts use bundles | [Their trees do](virtual-reads.md#against-bundles) | **Missed** for blobs, by choice: by id a job that reads 40% downloads half as much |
+| One stream for each host store announces commits and plans | [One watch for each store and set of patterns](following.md#without-increments) | Met for commits. **Missed** for plans, which depend on each follower's HEAD |
+| Clients and nodes of 0.5.0 work during a rolling upgrade | [They did, under a checker](check-storm.md#the-promises) | Met |
+
+## Offices
+
+Real programs on an emulated network: an office is 80 ms away, behind 100 Mbit/s. [offices.md](offices.md#the-targets) has every row's measurement.
+
+| Target | Measured | Result |
+|---|---|---|
+| Copies across the link for one asset, a restart and a cold edge: 1.2, 1.5 and 2 | 1.04, 1.05 and 1.19 | Met |
+| The morning within 1.3 times a local network | 0.79 to 1.47 times in four pairs; 30 KB cross the link | Undecided: the noise exceeds the margin |
+| Round trips of a submit, a push and a lock: 3, 3 and 2 | Slopes of 3.1 and 3.6; 2.1 and 2.2; 2.3 and 2.1. [The edge's log](few-steps.md#measured) has 3, 2 and 2 requests | Met, within the noise of the slopes |
+| A submit with voters 40, 110 and 150 ms apart: 1 s | 1.02, 1.00 and 1.46 s at the three sites | **Missed**: each barrier of the far site takes 110 ms. Not traced |
+| The same with the middle one down: 2 s | 1.74 s | Met |
+| A submit with fsyncs of 20 ms: 0.6 s | 0.36 s, and 0.58 s at most | Met |
+| A ref read with fsyncs of 1 s: 0.1 s | [0.11 s with the client's start](resume.md#ref-reads-under-1-s-syncs). Under 20 operations a second, 170 of 346 failed | **Missed** under writes: a read waits for the staged entries |
+| A sync with one faulty voter: 1 s more | 0.4 to 1.2 s against 0.06, and 2.1 s with fsyncs of 2 s | **Missed** with those fsyncs, and narrowly with a starved voter. Not traced |
+| A submit with one faulty voter: 1 s more | 1.0 to 4.0 s against 0.14, and up to 12.6 s on the queue's voter | **Missed**: noticing a degraded voter takes about 10 s, and submits are not hedged |
+| A push of 1 GB in 92 s, and then a local download | 87 to 89 s, and 109 s while other tests shared the emulator's cores; 0.2 MB cross the link | Met |
+| A new edge serves by itself within 1.25 times its download | 1.25, 1.30 and 1.69 times, at 7.3 million objects | **Missed**: the indexes load after the last tail. Not run at 122 million |
+| `weir-server resume` loses nothing | [55 declarations under faults lost none of 1,419 updates](check-offices.md#promises) | Met |
+
+## The Windows client
+
+Everything ran under Wine, and nothing on Windows.
+
+| Target | Measured | Result |
+|---|---|---|
+| A sync opens each file once | [3 handles if forced, and otherwise 4](check-windows.md#handles-for-each-changed-file) | **Missed**: the inspection, the removal and the creation each need one |
+| It starts no process for a file | [4 processes for 40,000 files](windows-client.md#counts) | Met |
+| The cause of stalled uploads | [The test takes 11.6 s with `select()`, in place of 78](windows-client.md#uploads-stalled-in-curl_multi_poll) | Fixed; the missed event was not traced |
+| No name leads outside the workspace, and the guides run as written | [An independent check](check-windows.md) found ten faults, which are fixed | Met under Wine |
+| The suite takes under five minutes | [134 to 138 s](check-windows.md#the-suite) | Met |
+
+## Daily work
+
+With Git 2.56, and a profile of 60,000 files in a tree of 2 million.
+
+| Target | Measured | Result |
+|---|---|---|
+| `git status`, `add`, `commit` and `switch` in 0.15 s | [0.04, 0.09, 0.09 and 0.11 s](check-daily-work.md#targets) | Met |
+| `git stash` and a rebase in 0.5 s | [0.44 s (0.40 to 0.59) and 0.39 s](check-daily-work.md#targets). [One earlier median](safe-sparse-index.md#measurements) of the stash was 0.52 s | Met, narrowly |
+| `git status` after a sync with 500,000 files in 0.3 s | [0.46 s](check-daily-work.md#targets) | **Missed**: Git writes the whole index again |
+| A path's first 100 commits of 2 million in 0.2 s | [0.15, 0.23 and 0.26 s; 0.08 to 0.14 s without renames](path-history.md#results), before copies were followed | **Missed** in two of three queries that follow renames, at a load average near 100 |
+| A blame of 500 revisions in 1 s | [0.03 to 2.5 s on git/git](path-history.md#results), with revisions not counted | Not run |
+| `weir log` and `weir blame` equal Git's | [All 670 blames, all 1,296 logs of two histories, and 233 of 240 logs of a third](check-daily-work.md#copies-in-weir-log) | **Missed** for 7 logs: the search for copies is bounded |
+| `weir edit` in 0.3 s | [0.05 s](check-daily-work.md#targets), beside 1,000 locks | Met; not run with a long history |
+| `weir submit -m` in 0.3 s | [0.39 and 0.41 s](check-daily-work.md#targets) | **Missed** on the loaded machine: about 20 processes in sequence |
+| A cached open in a mount in 25 µs | [137 to 166 µs; 15 to 35 with `weir.trackOpens=false`](cached-opens.md#measurements) | **Missed** by default: only a request for each open finds every mapped file. Met at the median for an agent's mount |
+| An import of 0.5 GB/s on ten cores | [0.21 GB/s on four](import.md#the-import) | Not run |
+
+## Sign-in and the web interface
+
+| Target | Measured | Result |
+|---|---|---|
+| 9,000 sign-ins in ten minutes do not slow pushes | [p50 rose from 263 to 303 ms, and p99 from 667 to 947](sign-in.md#cost) | **Missed**, probably because the cluster and the load shared three cores |
+| `raw` streams 4 GB | [4.1 GiB in 6.0 s, with the right checksum](downloads.md#measurements) | Met |
+| A page's data in 0.2 s at p99, on an idle node | [At most 23 ms, but 1.0 to 1.3 s for a node's first search](web-interface.md#times). The history had 20,000 commits | Met, but for the first search, which reads every tree |
+| A commit of 40,000 files and a directory of 100,000 entries open at once | [A page takes 12 to 36 ms](web-interface.md#times) | Met |
+| A page's data in 1 s beside a storm | [At most 0.39 s beside 64 clones](web-interface.md#times) | Not run beside a storm |
+| Browsing does not slow a storm | | Not run |
+
+## Tests and upkeep
+
+| Target | Measured | Result |
+|---|---|---|
+| `scripts/test --quick` in three minutes | [2.2 minutes](test-loop.md#whole-runs) | Met |
+| `.ci/run` in 25 minutes | [20 minutes on a new clone](test-loop.md#whole-runs), with a warm compiler cache | Met |
+| One case library; stored data in place of four old releases | [One of about 680 lines, and seven archives](test-loop.md) | Met |
+| Conditions in place of fixed sleeps | [242 of 283 stay](test-loop.md#one-case-library) | **Missed**: they time a fault, or a period in which nothing may happen |
+| No pack is cut while the object store hangs | [The segment's object stays while a node reads it](bugs/stalled-pack-loses-segment.md) | Met |
+| Fewer known issues | 58 scripts with `# Known issue` at f3284272, against 63 in 0.5.0 | Met |
+| Debian 13's etcd 3.5 | [No package was available](resume.md#etcd-35) | Not run; the server still refuses it |
+| The lines of `src/` for each feature | In all, 45,614 were added and 12,948 removed between 0.5.0 and f3284272 | Not counted by feature |
+| An independent check of each feature | [The storm's path](check-storm.md), [offices](check-offices.md), [daily work](check-daily-work.md) and [Windows](check-windows.md). Sign-in had [a review by reading](review-0.6.0.md#by-reading) | Done for those |
+| Sanitizers and fuzzers on the new code | [A first run](review-0.6.0.md#sanitizers-and-fuzzing), and [a second](fuzzing.md#the-code-of-release-060): about 290 test runs under TSan, 161 under ASan, and 24 fuzz targets for 60 or 120 s. It found one leak | Done, before the last fixes |
+| The recorded run under load and faults, after the last fixes | [The last one](../docs/guarantees.md#the-last-run) is of 0.5.0 | Not run |
+| `common-paths` against 0.5.0 | [Ratios of 0.83 to 1.05, and 1.25 for `git commit`](against-0.5.0.md#common-paths-again) | Done; `git commit` was not profiled |
