@@ -75,6 +75,7 @@ Real programs on an emulated network: an office is 80 ms away, behind 100 Mbit/s
 | A submit with one faulty voter: 1 s more | 1.0 to 4.0 s against 0.14, and up to 12.6 s on the queue's voter | **Missed**: noticing a degraded voter takes about 10 s, and submits are not hedged |
 | A push of 1 GB in 92 s, and then a local download | 87 to 89 s, and 109 s while other tests shared the emulator's cores; 0.2 MB cross the link | Met |
 | A new edge serves by itself within 1.25 times its download | 1.25, 1.30 and 1.69 times, at 7.3 million objects | **Missed**: the indexes load after the last tail. Not run at 122 million |
+| The scripts of seven failures of sites pass, or stricter tests | [Four ran with their sites declared](offices.md#measured). The project's tests are `test_office_link.py`, `test_offline_reads.py`, `test_degraded_voter.py` and `test_resume.py` | Met for four; the journal has no run of the other three scripts |
 | `weir-server resume` loses nothing | [55 declarations under faults lost none of 1,419 updates](check-offices.md#promises) | Met |
 
 ## The Windows client
@@ -104,15 +105,19 @@ With Git 2.56, and a profile of 60,000 files in a tree of 2 million.
 | `weir edit` in 0.3 s | [0.05 s](check-daily-work.md#targets), beside 1,000 locks | Met; not run with a long history |
 | `weir submit -m` in 0.3 s | [0.39 and 0.41 s](check-daily-work.md#targets) | **Missed** on the loaded machine: about 20 processes in sequence |
 | A cached open in a mount in 25 µs | [137 to 166 µs; 15 to 35 with `weir.trackOpens=false`](cached-opens.md#measurements) | **Missed** by default: only a request for each open finds every mapped file. Met at the median for an agent's mount |
+| The scripts of 20 reported faults pass | [All 20 did](check-manual.md#the-reported-faults) | Met |
 | An import of 0.5 GB/s on ten cores | [0.21 GB/s on four](import.md#the-import) | Not run |
 
 ## Sign-in and the web interface
 
 | Target | Measured | Result |
 |---|---|---|
-| 9,000 sign-ins in ten minutes do not slow pushes | [p50 rose from 263 to 303 ms, and p99 from 667 to 947](sign-in.md#cost) | **Missed**, probably because the cluster and the load shared three cores |
+| 9,000 sign-ins in ten minutes do not slow pushes | [p50 rose from 263 to 303 ms, and p99 from 667 to 947](sign-in.md#cost) | **Missed** on cores that the cluster shared with the load. [A control](check-web.md#sign-ins-and-pushes) attributes two thirds of the rise to that |
+| `archive` equals `git archive` | [4,281 members of four trees do](check-web.md#targets) | Met, but **missed** for `export-subst`, which is refused |
+| Users' content never runs, the cookie serves no other origin, and only readers see a repository | [An independent check](check-web.md#targets) found the browser's cache and disguised names, which are fixed | Met in Chromium |
+| `user disable` acts as soon as a revocation, and no secret is in the state | [The next request was refused, and no file of a node had one](check-web.md#targets) | Met |
 | `raw` streams 4 GB | [4.1 GiB in 6.0 s, with the right checksum](downloads.md#measurements) | Met |
-| A page's data in 0.2 s at p99, on an idle node | [At most 23 ms, but 1.0 to 1.3 s for a node's first search](web-interface.md#times). The history had 20,000 commits | Met, but for the first search, which reads every tree |
+| A page's data in 0.2 s at p99, on an idle node | [At most 23 ms](web-interface.md#times), with 20,000 commits. A node's first search takes [0.24 to 0.31 s on two cores](check-web.md#the-first-search), with 200 | **Missed** by the first search, which reads every tree. Met for the others |
 | A commit of 40,000 files and a directory of 100,000 entries open at once | [A page takes 12 to 36 ms](web-interface.md#times) | Met |
 | A page's data in 1 s beside a storm | [At most 0.39 s beside 64 clones](web-interface.md#times) | Not run beside a storm |
 | Browsing does not slow a storm | | Not run |
@@ -129,7 +134,7 @@ With Git 2.56, and a profile of 60,000 files in a tree of 2 million.
 | Fewer known issues | 58 scripts with `# Known issue` at f3284272, against 63 in 0.5.0 | Met |
 | Debian 13's etcd 3.5 | [No package was available](resume.md#etcd-35) | Not run; the server still refuses it |
 | The lines of `src/` for each feature | In all, 45,614 were added and 12,948 removed between 0.5.0 and f3284272 | Not counted by feature |
-| An independent check of each feature | [The storm's path](check-storm.md), [offices](check-offices.md), [daily work](check-daily-work.md) and [Windows](check-windows.md). Sign-in had [a review by reading](review-0.6.0.md#by-reading) | Done for those |
+| An independent check of each feature | [The storm's path](check-storm.md), [offices](check-offices.md), [daily work](check-daily-work.md), [Windows](check-windows.md), and [sign-in and the web interface](check-web.md) | Done |
 | Sanitizers and fuzzers on the new code | [A first run](review-0.6.0.md#sanitizers-and-fuzzing), and [a second](fuzzing.md#the-code-of-release-060): about 290 test runs under TSan, 161 under ASan, and 24 fuzz targets for 60 or 120 s. It found one leak | Done, before the last fixes |
 | The recorded run under load and faults, after the last fixes | [The last one](../docs/guarantees.md#the-last-run) is of 0.5.0 | Not run |
 | `common-paths` against 0.5.0 | [Ratios of 0.83 to 1.05, and 1.25 for `git commit`](against-0.5.0.md#common-paths-again) | Done; `git commit` was not profiled |
