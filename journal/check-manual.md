@@ -20,7 +20,7 @@ Each procedure ran once with f3284272, on three voters and an edge on loopback, 
 
 ## The reported faults
 
-Scripts outside the project reproduce 20 faults that were reported against 0.5.0, in daily work, imports and mounts. All 20 passed with 45e225a1, and Git 2.56 for those that need it.
+Scripts outside the project reproduce 20 faults that were reported against 0.5.0, in daily work, imports and mounts. All 20 passed with that build, and Git 2.56 for those that need it.
 
 ## Left
 

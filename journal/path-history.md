@@ -39,6 +39,9 @@ A page's cursor is a count of entries, which any node accepts. The node that gav
 The history index alone took 494 CPU-seconds in an earlier run of `deep`, so the path index costs roughly 250 more. By its format, `studio` would have about 530 MB on disk and 16 MB in memory; that was not run.
 Following renames at 2 million commits missed 0.2 s in two of three queries at this load. The slowest blames were slower than Git's, 2.5 s against 1.3; their revisions were not counted.
 
+**A blame of 500 revisions.** A generated file of 3,500 lines and 137 KB changed in every 40th of 20,000 commits, by five edited lines and one new one. With f3284272, three voters and a shallow workspace on three cores and tmpfs,
+at a load average of 80, `weir blame` took 0.80, 0.71, 0.69, 0.77 and 0.75 s. Git 2.39 took 1.00 to 1.17 s between those runs, in the full repository, and named the same commit for every line.
+
 ## Equal to which Git?
 All 40 blames, all 40 logs without renames and all directories of git/git equal Git's. Of the 40 logs that follow renames, 37 are equal.
 

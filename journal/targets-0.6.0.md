@@ -100,7 +100,7 @@ With Git 2.56, and a profile of 60,000 files in a tree of 2 million.
 | `git stash` and a rebase in 0.5 s | [0.44 s (0.40 to 0.59) and 0.39 s](check-daily-work.md#targets). [One earlier median](safe-sparse-index.md#measurements) of the stash was 0.52 s | Met, narrowly |
 | `git status` after a sync with 500,000 files in 0.3 s | [0.46 s](check-daily-work.md#targets) | **Missed**: Git writes the whole index again |
 | A path's first 100 commits of 2 million in 0.2 s | [0.15, 0.23 and 0.26 s; 0.08 to 0.14 s without renames](path-history.md#results), before copies were followed | **Missed** in two of three queries that follow renames, at a load average near 100 |
-| A blame of 500 revisions in 1 s | [0.03 to 2.5 s on git/git](path-history.md#results), with revisions not counted | Not run |
+| A blame of 500 revisions in 1 s | [0.69 to 0.80 s for a generated file of 3,500 lines](path-history.md#results), among 20,000 commits. Files of git/git took up to 2.5 s, with revisions not counted | Met there; not run at 2 million commits |
 | `weir log` and `weir blame` equal Git's | [All 670 blames, all 1,296 logs of two histories, and 233 of 240 logs of a third](check-daily-work.md#copies-in-weir-log) | **Missed** for 7 logs: the search for copies is bounded |
 | `weir edit` in 0.3 s | [0.05 s](check-daily-work.md#targets), beside 1,000 locks | Met; not run with a long history |
 | `weir submit -m` in 0.3 s | [0.39 and 0.41 s](check-daily-work.md#targets) | **Missed** on the loaded machine: about 20 processes in sequence |
