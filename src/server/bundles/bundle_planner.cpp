@@ -177,6 +177,10 @@ wire::BundlePlan BundlePlanner::cut_selected_objects(const Query& query, const T
     return {.pieces = cut_trees(encoder, roots, query.profile)->pieces};
   }
   TreeDiffer differ(query.repository.get_id(), query.reader, caches_.diffs);
+  // Only for a clone: the bundle of a sync is small, or its diffs were cached at the push.
+  if (!query.request.checkout.base_tree) {
+    skip_if_unreadable([&] { differ.prefetch_diffs(trees, query.profile); });
+  }
   return cut_bundle(differ, trees, query.profile, query.request.checkout.allows_deltas);
 }
 

@@ -1,12 +1,16 @@
 #include "server/diff/tree_differ.h"
 
 #include "git/tree_diff.h"
+#include "platform/threads.h"
 #include "util/error.h"
+#include "util/path_text.h"
 
 namespace weir::server {
 namespace {
 
 constexpr uint64_t kMaxVisitedDirectories = 10'000'000;
+// About a millisecond of work.
+constexpr size_t kPrefetchedDirectoriesPerThread = 64;
 
 uint64_t estimate_bytes(const DirectoryDiff& diff) {
   uint64_t bytes = diff.blobs.capacity() * sizeof(ChangedBlob) +
@@ -25,12 +29,53 @@ std::shared_ptr<const DirectoryDiff> TreeDiffer::get_diff(const TreePair& trees,
     throw Error(ErrorCode::limit_exceeded, "the checkout exceeds the limit of {} directories",
                 kMaxVisitedDirectories);
   }
+  std::shared_ptr<const DirectoryDiff> diff = load_diff(trees);
+  ancestor_memory_.enter_directory(depth, estimate_bytes(*diff));
+  return diff;
+}
+
+void TreeDiffer::prefetch_diffs(const TreePair& trees, const git::SparseProfile& profile) const {
+  struct Directory {
+    TreePair trees;
+    std::optional<std::string> partial_path;  // Unset if `profile` has everything below it.
+    std::shared_ptr<const DirectoryDiff> diff;
+  };
+  std::vector<Directory> level{
+      {trees, profile.is_full() ? std::nullopt : std::optional<std::string>("")}};
+  std::atomic<uint64_t> visited_bytes = 0;
+  while (!level.empty()) {
+    const size_t thread_count = choose_thread_count(level.size(), kPrefetchedDirectoriesPerThread);
+    run_on_threads(level.size(), thread_count, [&](size_t index) {
+      if (visited_bytes <= cache_.max_prefetched_bytes) {
+        level[index].diff = load_diff(level[index].trees);
+        visited_bytes += sizeof(Directory) + estimate_bytes(*level[index].diff);
+      }
+    });
+    if (visited_bytes > cache_.max_prefetched_bytes) {
+      return;
+    }
+    for (const Directory& parent : std::exchange(level, {})) {
+      for (const ChangedDirectory& child : parent.diff->directories) {
+        const std::string path =
+            parent.partial_path ? join_path(*parent.partial_path, child.name) : "";
+        const git::Coverage coverage =
+            parent.partial_path ? profile.get_coverage(path) : git::Coverage::full;
+        if (coverage == git::Coverage::partial) {
+          level.push_back({child.trees, path});
+        } else if (coverage == git::Coverage::full) {
+          level.push_back({child.trees});
+        }
+      }
+    }
+  }
+}
+
+std::shared_ptr<const DirectoryDiff> TreeDiffer::load_diff(const TreePair& trees) const {
   std::shared_ptr<const DirectoryDiff> diff = cache_.diffs.find({repository_, trees});
   if (!diff) {
     diff = std::make_shared<const DirectoryDiff>(compute_diff(trees));
     cache_.diffs.insert({repository_, trees}, diff, estimate_bytes(*diff));
   }
-  ancestor_memory_.enter_directory(depth, estimate_bytes(*diff));
   return diff;
 }
 

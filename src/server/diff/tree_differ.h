@@ -3,6 +3,7 @@
 #pragma once
 
 #include "git/ancestor_memory.h"
+#include "git/sparse_profile.h"
 #include "replication/model/repositories.h"
 #include "storage/object_reader.h"
 #include "util/lru_cache.h"
@@ -52,8 +53,11 @@ struct DiffCache {
     }
   };
 
-  explicit DiffCache(uint64_t capacity_bytes) : diffs(capacity_bytes) {}
+  explicit DiffCache(uint64_t capacity_bytes)
+      : max_prefetched_bytes(capacity_bytes / 4), diffs(capacity_bytes) {}
 
+  // A prefetch of more would risk evicting its own results.
+  const uint64_t max_prefetched_bytes;
   LruCache<Key, DirectoryDiff> diffs;
 };
 
@@ -70,8 +74,12 @@ class TreeDiffer {
 
   // `depth` is the nesting of the directory below the start of the walk, which is depth-first.
   std::shared_ptr<const DirectoryDiff> get_diff(const TreePair& trees, size_t depth);
+  // Caches the diffs that a walk of `profile` below `trees` needs, level by level and on all cores,
+  // until it has visited DiffCache::max_prefetched_bytes.
+  void prefetch_diffs(const TreePair& trees, const git::SparseProfile& profile) const;
 
  private:
+  std::shared_ptr<const DirectoryDiff> load_diff(const TreePair& trees) const;
   DirectoryDiff compute_diff(const TreePair& trees) const;
   storage::ContentPointer read_tree(const git::ObjectId& id) const;
 

@@ -125,6 +125,34 @@ TEST_F(BundleCutterTest, ProfilesAndTargetsShareThePiecesOfALargeDirectory) {
   EXPECT_EQ(cone.pieces[2].blob_count, 1);
 }
 
+TEST_F(BundleCutterTest, APrefetchCachesTheDiffsOfTheProfileWithinItsLimit) {
+  constexpr size_t kDirectoryCount = 300;
+  ObjectFixture::Files files{{"excluded/file", "excluded"}};
+  std::vector<git::ObjectId> leaves;
+  for (size_t index = 0; index < kDirectoryCount; ++index) {
+    files[fmt::format("top/included/{}/file", index)] = std::to_string(index);
+    leaves.push_back(objects_.add_tree({{"file", std::to_string(index)}}));
+  }
+  leaves.push_back(objects_.add_tree({{"file", "excluded"}}));
+  const TreePair trees{git::ObjectId(kAlgorithm), objects_.add_tree(files)};
+  const storage::ObjectReader reader = objects_.open_reader();
+  const auto count_prefetched_leaves = [&](uint64_t cache_bytes,
+                                           const git::SparseProfile& profile) {
+    DiffCache cache(cache_bytes);
+    TreeDiffer(1, reader, cache).prefetch_diffs(trees, profile);
+    return static_cast<size_t>(std::ranges::count_if(leaves, [&](const git::ObjectId& leaf) {
+      return cache.diffs.find({1, {trees.base, leaf}}) != nullptr;
+    }));
+  };
+
+  EXPECT_EQ(count_prefetched_leaves(64 * kMebibyte, {}), kDirectoryCount + 1);
+  EXPECT_EQ(count_prefetched_leaves(64 * kMebibyte,
+                                    git::SparseProfile::from_directories({"top/included"})),
+            kDirectoryCount);
+  // The diff of "top/included" exceeds a quarter of this cache, so only "excluded" is reached.
+  EXPECT_EQ(count_prefetched_leaves(64 * kKibibyte, {}), 1);
+}
+
 TEST_F(BundleCutterTest, AKeyForMoreThanOnePieceIsRefused) {
   ObjectFixture::Files files;
   for (int index = 0; index < 70; ++index) {
