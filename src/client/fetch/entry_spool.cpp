@@ -124,7 +124,11 @@ void EntrySpool::add_items(ByteView bytes, std::span<const Item> items) {
       item.offset += offset;
       item.data = data;
     }
-    item.next_with_same_id = std::exchange(newest_items_[item.id], &item);
+    if (const auto [newest, is_first] = newest_items_.insert(&item); !is_first) {
+      item.next_with_same_id = *newest;
+      newest_items_.erase(newest);
+      newest_items_.insert(&item);
+    }
   }
 }
 
@@ -144,7 +148,7 @@ bool EntrySpool::try_extend_chain(const git::ObjectId& id, BasePredicate has_bas
   if (newest == newest_items_.end() || std::ranges::count(chain, id, &Item::id) > 0) {
     return false;
   }
-  for (const Item* item = newest->second; item != nullptr && remaining_step_count > 0;
+  for (const Item* item = *newest; item != nullptr && remaining_step_count > 0;
        item = item->next_with_same_id) {
     --remaining_step_count;
     chain.push_back(item);

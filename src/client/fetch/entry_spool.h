@@ -2,7 +2,6 @@
 
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
@@ -10,6 +9,7 @@
 #include <deque>
 #include <mutex>
 
+#include "client/fetch/handle_set.h"
 #include "client/fetch/received_entry.h"
 #include "client/store/staged_file.h"
 #include "git/compression.h"
@@ -64,6 +64,10 @@ class EntrySpool {
   ReceivedEntry read_entry(const Item& item, Bytes& buffer) const;
 
  private:
+  struct GetItemId {
+    const git::ObjectId& operator()(const Item* item) const { return item->id; }
+  };
+
   bool try_keep_piece(const std::shared_ptr<const MappedFile>& piece);
   // Bounds the resident pages of the pieces.
   void count_mapped_read(const Item& item) const;
@@ -78,7 +82,7 @@ class EntrySpool {
 
   mutable std::mutex mutex_;
   std::deque<Item> items_;
-  absl::flat_hash_map<git::ObjectId, const Item*> newest_items_;
+  HandleSet<const Item*, GetItemId> newest_items_;
   std::deque<Bytes> memory_;
   uint64_t memory_bytes_ = 0;
   mutable std::optional<StagedFile> file_;  // Set before the first item that it holds is visible.

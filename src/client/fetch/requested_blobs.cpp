@@ -5,10 +5,10 @@
 namespace weir::client {
 
 RequestedBlobs::RequestedBlobs(const std::vector<RequestedBlob>& blobs)
-    : blobs_(blobs), states_(blobs.size()) {
+    : blobs_(blobs), indexes_(0, {{&blobs}}, {{&blobs}}), states_(blobs.size()) {
   indexes_.reserve(blobs.size());
   for (size_t index = 0; index < blobs.size(); ++index) {
-    if (!indexes_.try_emplace(blobs[index].id, index).second) {
+    if (!indexes_.insert(index).second) {
       states_[index] = State::resolved;
     }
   }
@@ -16,10 +16,10 @@ RequestedBlobs::RequestedBlobs(const std::vector<RequestedBlob>& blobs)
 
 std::optional<size_t> RequestedBlobs::find_pending(const git::ObjectId& id) const {
   const auto position = indexes_.find(id);
-  if (position == indexes_.end() || !is_pending(position->second)) {
+  if (position == indexes_.end() || !is_pending(*position)) {
     return std::nullopt;
   }
-  return position->second;
+  return *position;
 }
 
 std::vector<size_t> RequestedBlobs::list_pending() const {

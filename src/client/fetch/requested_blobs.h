@@ -1,11 +1,10 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <atomic>
 #include <mutex>
 
 #include "client/fetch/blob_fetch.h"
+#include "client/fetch/handle_set.h"
 
 namespace weir::client {
 
@@ -56,8 +55,14 @@ class RequestedBlobs {
  private:
   enum class State : uint8_t { pending, delta_rejected, resolved };
 
+  struct GetBlobId {
+    const git::ObjectId& operator()(size_t index) const { return (*blobs)[index].id; }
+
+    const std::vector<RequestedBlob>* blobs;
+  };
+
   const std::vector<RequestedBlob>& blobs_;
-  absl::flat_hash_map<git::ObjectId, size_t> indexes_;
+  HandleSet<size_t, GetBlobId> indexes_;
   std::vector<std::atomic<State>> states_;  // A repeated id is resolved from the start.
   std::atomic<size_t> unpacked_count_ = 0;
 

@@ -9,6 +9,8 @@
 #include "client/store/paths.h"
 #include "client/workspace/checkout/base_prefetcher.h"
 #include "client/workspace/checkout/moved_files.h"
+#include "platform/mapped_pages.h"
+#include "platform/memory_limit.h"
 #include "platform/threads.h"
 
 namespace weir::client {
@@ -21,6 +23,16 @@ constexpr std::chrono::seconds kUnusedPieceLifetime = std::chrono::minutes(10);
 // While no checkout runs, the pieces take at most this part of the size of the last one's files.
 constexpr uint64_t kIdlePieceDivisor = 4;
 constexpr uint64_t kMinIdlePieceBytes = 32 * kMebibyte;
+// A plan of fewer files leaves only a few megabytes unused.
+constexpr size_t kMinChangeCountForRelease = 16'384;
+
+// The plan has read the trees, and its threads have freed the changes of each directory.
+void release_plan_memory(const ObjectStore& store) {
+  for (const auto& pack : store.get_packs()) {
+    release_mapped_pages(pack->get_pack_file());
+  }
+  release_free_memory();
+}
 
 bool has_old_blob(const FileChange& change) {
   return change.old_record && change.old_record->get_mode() != git::kModeGitlink;
@@ -174,6 +186,9 @@ void CheckoutBlobs::stage_files(std::span<FileChange> changes) {
   BlobRequest request = create_request(objects, changes, absent);
   add_checkout(request);
   retain_pieces();
+  if (absent.size() >= kMinChangeCountForRelease) {
+    release_plan_memory(objects);
+  }
   staging_ = std::make_unique<Staging>();
   staging_->changes = std::move(absent);
   staging_->consumer.emplace(target_, staging_->changes,

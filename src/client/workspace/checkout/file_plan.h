@@ -7,9 +7,16 @@
 
 namespace weir::client {
 
+// The fields of a FileChange that a plan sets, in a third of its memory.
+struct PlannedChange {
+  std::optional<IndexRecord> old_record;
+  std::optional<IndexRecord> new_record;
+  uint32_t skipped_mode = 0;
+};
+
 struct FilePlan {
   std::optional<IndexRecord> record;  // In the new index.
-  std::optional<FileChange> change;
+  std::optional<PlannedChange> change;
   bool equals_target = true;
   bool loses_staged_change = false;
   bool adopts_staged_change = false;  // The index already differs from HEAD as the target does.  //

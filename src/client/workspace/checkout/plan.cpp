@@ -41,7 +41,7 @@ struct DirectoryNode {
   bool may_collapse = false;
   std::vector<IndexRecord> expanded_records;  // Holds `old_records` if it was collapsed.
   std::vector<IndexRecord> records;           // Of its own files.
-  std::vector<FileChange> changes;
+  std::vector<PlannedChange> changes;
   std::vector<DirectoryNode> children;
 
   // After the children are merged, the following fields cover the subdirectories too.
@@ -209,7 +209,7 @@ class IndexPlanner {
         file_names.insert(entry.name);
       }
       if (file.change) {
-        node.changes.push_back(std::move(*file.change));
+        node.changes.push_back(*file.change);
       }
     }
     node.record_count = node.records.size();
@@ -301,7 +301,8 @@ class IndexPlanner {
         *record_output++ = records[record_position];
       }
       for (; change_position < change_end; ++change_position) {
-        *node.change_output++ = std::move(node.changes[change_position]);
+        const auto& [old_record, new_record, skipped_mode] = node.changes[change_position];
+        *node.change_output++ = {old_record, new_record, skipped_mode};
       }
     };
     for (DirectoryNode& child : node.children) {
@@ -312,7 +313,7 @@ class IndexPlanner {
       node.change_output += child.change_count;
     }
     copy_until(records.size(), node.changes.size());
-    node.changes = std::vector<FileChange>();
+    node.changes = std::vector<PlannedChange>();
   }
 
   // The completion of an interrupted checkout writes the index in spite of conflicts.
