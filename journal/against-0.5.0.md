@@ -40,8 +40,12 @@ The same command on the same kind of VM, with 728a27e2. It alternated with 0.5.0
 | `git add` of 200 new files | 186, 327, 276, 308 | 246, 316, 239, 254 | 0.86 |
 | `git ls-remote` | 18.1, 19.5, 20.8, 20.7 | 14.8, 14.8, 18.4, 18.7 | 0.83 |
 
-`git add` and the clone are now on the other side of 1, so their first ratios were probably noise. `git commit` was slower in three pairs of four, and level in the first series; it was not profiled.
+`git add` and the clone are now on the other side of 1, so their first ratios were probably noise. `git commit` was slower in three pairs of four, and level in the first series.
 Only the ref read and the small push were faster in both series.
+
+**No setting explains `git commit`.** With Git 2.39.5 on tmpfs, it runs 711.93 million instructions in a workspace of 0.5.0 and 711.92 million in a new one, by cachegrind. The two indexes have the same size.
+The new configuration adds `merge.stat` and a conditional include of the file monitor's settings, and both commands started the same one child process. Medians of 21 alternating commits under load were 329 and 306 CPU-ms.
+One pair of `strace` runs differed only by a second read of the 200 added files in the new workspace, probably because they were written in the index's second. The benchmark has one sample of this command in each run.
 
 ## Small syncs, blame and cold clones
 

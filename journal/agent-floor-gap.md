@@ -73,6 +73,22 @@ After the last byte, the pass takes 0.53 to 0.65 s, as long as all of the floor'
 So 300 MB is met for 40,000 files and missed for 135,000. The plan, the request and the spool's index keep about 1 KB for each file, 150 MB in that run, and the buffers of the pass 160 MB.
 The presets cannot make 12 GB of 40,000 files within this machine's space. That run took 25.7 s and 30.5 CPU-seconds, with the voter on the same loaded cores, and `weir verify --clean` passed.
 
+### The memory of each file
+Six cores, tmpfs, one voter without TLS, and `full` with `--files 150000 --commits 300`, whose merge changes nine files in ten. heaptrack found no single holder: 23 MB of changes, 20 of index records, 16 of the spool's items,
+26 of two hash tables and 9 of the request. Each row is one run, and includes the rows above it.
+
+| Change | Resident MB | Page faults |
+|---|---|---|
+| Before, twice | 246 | 60,800 |
+| The two tables hold an index or a pointer, and no copy of the id | 218 | 53,900 |
+| After the plan, the trees' mapped pages and the freed memory are released | 189 | 58,000 |
+| Each directory's list of changes holds only the three fields that a plan sets | **188** | **51,900** |
+
+The release costs page faults, since the download had reused that memory, so it starts at 16,384 files. The last row removes most of what was freed.
+`art` with `--files 150000 --commits 100 --size 12GiB` is a tree of 6.7 GB, of which a sync receives 2.8 GB. It took 338, 358 and 348 MB before, and **305, 312 and 305** after, so **300 MB is still missed**.
+Its peak is in the pass, 110 MB above that of the run without art. By reading, most of that is the buffers of four long blobs at a time. Fewer would slow art on many cores, and were not tried. The merge of 11.1 GB was not repeated.
+
+### Default workspaces, and the disk
 A default workspace of `full` has 292 to 300 MB, against 297 to 311 before. It keeps up to 256 MiB of deltas, so a larger merge exceeds 300 MB. It still writes 895 MB, 1.41 times the floor's: a pack must hold the base of each delta.
 
 The idle disk, with the host store, was 1.15 times the workspace for `full`, 1.18 for `art`, 1.08 for `art-4gb` and 1.12 for 11.1 GB. No run had peers, whose pieces stay for five minutes.
@@ -101,7 +117,20 @@ Replacing files in place of overwriting them should win there, and loses where t
 
 The voters write each piece, 200 ms of a profile, and faulted in a new buffer for it, 165 ms with its `munmap`. Reusing the buffers took that profile from 1,392 to 1,033 ms, against 1,029 for 0.5.0, partly by noise. The total CPU time is now equal.
 **The wall time is still 7% longer.** In two timelines the client's cores idled for 40 to 80 ms longer at the start of the download: one thread cuts the snapshot, in 52 ms, and each first piece is built and stored before its first byte.
-These runs predate one change, a status call less for each new file. A parallel cut is the next thing to try.
+These runs predate one change, a status call less for each new file.
+
+**A clone's plan now reads its trees on all cores,** level by level into the cache of diffs, and the cut then finds them there. A wrong guess: that the snapshot's cut was the cost. With only that one parallel, it took 15 ms,
+and the cut of the merge before it 40 ms. The planner cuts the merge to count its blobs, which decides where the snapshot starts. Syncs do not prefetch, since their diffs are few or cached.
+
+| Medians, on the same four cores | 0.5.0 | Before | After |
+|---|---|---|---|
+| From the plan's request to the next request, ms; only the snapshot parallel; 7 pairs, load average 150 | | 70 (56 to 102) | 57 (46 to 63) |
+| The same with every bundle parallel; 5 pairs, load average 80 to 120 | | 73 (66 to 92) | **54** (49 to 66) |
+| The clone, s; 11 rounds, load average 25 to 30 | 1.03 (0.92 to 1.16) | 1.07 (0.90 to 1.17) | 1.04 (0.90 to 1.22) |
+| The same, 15 pairs in the other order | 1.12 (0.87 to 1.27) | | 1.04 (0.89 to 1.22) |
+
+The ratios to 0.5.0 are 1.01 and 0.92, so the clone is level within the noise. The change explains about 20 ms, and the last column also has the smaller tables of [the client](#the-memory-of-each-file).
+A piece is still stored before it is sent. By the profile above that is under 1 ms for each, which the other downloads overlap.
 
 A lone sync of 10 files is level: 38.3 ms against 38.2, as medians of 41 alternating runs, with 40.5 against 38.9 CPU-ms and four requests each.
 

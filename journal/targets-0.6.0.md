@@ -26,7 +26,7 @@ On two-core VMs, with one site declared, `--agent` workspaces and TLS. The ratio
 |---|---|---|
 | CPU time within 1.5 times the floor's | [1.64 times with a cached tree, and 1.36 without](agent-floor-gap.md#the-result-on-full). [1.72 for `art-4gb`](agent-floor-gap.md#direct-io-for-large-files), once | **Missed** but for uncached trees: the status calls, leases, directories and stored pieces, each of which a promise needs |
 | Bytes written within 1.1 times the files and the bytes received | [641 and 652 MB](storm-table.md#200-machines), for about 515 MB of files and 90 and 97 received: 1.06 and 1.07 times. A default workspace writes 894 MB | Met with `--agent`. **Missed** by default: a pack holds each delta's base |
-| 300 MB of memory, also for 12 GB | [112 MB for `full`, 249 MB for `art`, and 398 to 438 MB for 11.1 GB in 135,000 files](agent-floor-gap.md#memory) | Met for 40,000 files. **Missed** for 135,000: about 1 KB for each file |
+| 300 MB of memory, also for 12 GB | [112 MB for `full`, 249 MB for `art`; for 135,000 files, 188 MB of text and 305 to 312 MB with art; 398 to 438 MB for 11.1 GB, before the last reduction](agent-floor-gap.md#memory) | Met for 40,000 files. **Missed** for 135,000 with art: about 0.7 KB for each file, and the buffers of long blobs |
 | An idle disk within 1.3 times the tree | [1.08 to 1.18 times](agent-floor-gap.md#memory), without peers | Met |
 | 100 agents on a busy disk: half the write requests, and faster than Git | [123,000 against 281,000; 8.0 s against 20.4](agent-floor-gap.md#100-agents-on-one-busy-disk) | Met, on a device with no limit of requests |
 | A profile of `studio`: 0.3 CPU-seconds | [0.36 and 0.37](agent-floor-gap.md#a-profile-of-studio) | **Missed**: the status of 57,725 files, and the listing for `--clean` |
@@ -51,7 +51,7 @@ The agents that measure the nodes' CPU time are simulated clients of real nodes.
 | 8,500 watchers on 0.3 cores, none refused | [0.21 and 0.22 cores, and none closed](admission.md#measured); 0.53 with pushes | Met while idle |
 | 80 ms of server CPU time for a shallow agent of stock Git | [99 and 84 ms in first storms, and 70 in a repeated one](bundles.md#the-nodes-cost-measured-again) | **Missed** in a first storm: the SHA-1 and the cipher of 31 MB |
 | A lone small sync and `git blame` no slower than in 0.5.0 | [0.84 and 0.96 times](against-0.5.0.md#small-syncs-blame-and-cold-clones) | Met |
-| A cold clone no slower | [1.00 times on 32 idle cores](against-0.5.0.md#small-syncs-blame-and-cold-clones), and [1.07 on four shared ones](agent-floor-gap.md#the-first-clone-against-050) | **Missed** on four cores: one thread cuts the snapshot, and a piece is stored before it is sent |
+| A cold clone no slower | [1.00 times on 32 idle cores](against-0.5.0.md#small-syncs-blame-and-cold-clones), and [1.01 and 0.92 on four shared ones](agent-floor-gap.md#the-first-clone-against-050) | Met, within the noise |
 | Fewer mechanisms that move objects | [Eleven in place of thirteen](tree-bundles.md#count) | Met |
 | Fewer lines in them | [10,903 in place of 7,694](tree-bundles.md#count) | **Missed**: the cutter and the cache of trees stayed, and the client's chain is new |
 | Mounts use bundles | [Their trees do](virtual-reads.md#against-bundles) | **Missed** for blobs, by choice: by id a job that reads 40% downloads half as much |
@@ -137,4 +137,4 @@ With Git 2.56, and a profile of 60,000 files in a tree of 2 million.
 | An independent check of each feature | [The storm's path](check-storm.md), [offices](check-offices.md), [daily work](check-daily-work.md), [Windows](check-windows.md), and [sign-in and the web interface](check-web.md) | Done |
 | Sanitizers and fuzzers on the new code | [A first run](review-0.6.0.md#sanitizers-and-fuzzing), and [a second](fuzzing.md#the-code-of-release-060): about 290 test runs under TSan, 161 under ASan, and 24 fuzz targets for 60 or 120 s. It found one leak | Done, before the last fixes |
 | The recorded run under load and faults, after the last fixes | [The last one](../docs/guarantees.md#the-last-run) is of 0.5.0 | Not run |
-| `common-paths` against 0.5.0 | [Ratios of 0.83 to 1.05, and 1.25 for `git commit`](against-0.5.0.md#common-paths-again) | Done; `git commit` was not profiled |
+| `common-paths` against 0.5.0 | [Ratios of 0.83 to 1.05, and 1.25 for `git commit`](against-0.5.0.md#common-paths-again) | Done; `git commit` runs as many instructions as with 0.5.0 |
