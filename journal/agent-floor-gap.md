@@ -86,7 +86,7 @@ Six cores, tmpfs, one voter without TLS, and `full` with `--files 150000 --commi
 
 The release costs page faults, since the download had reused that memory, so it starts at 16,384 files. The last row removes most of what was freed.
 `art` with `--files 150000 --commits 100 --size 12GiB` is a tree of 6.7 GB, of which a sync receives 2.8 GB. It took 338, 358 and 348 MB before, and **305, 312 and 305** after, so **300 MB is still missed**.
-Its peak is in the pass, 110 MB above that of the run without art. By reading, most of that is the buffers of four long blobs at a time. Fewer would slow art on many cores, and were not tried. The merge of 11.1 GB was not repeated.
+Its peak is in the pass, about 120 MB above that of the run without art. By reading, most of that is the buffers of four long blobs at a time. Fewer would slow art on many cores, and were not tried. The merge of 11.1 GB was not repeated.
 
 ### Default workspaces, and the disk
 A default workspace of `full` has 292 to 300 MB, against 297 to 311 before. It keeps up to 256 MiB of deltas, so a larger merge exceeds 300 MB. It still writes 895 MB, 1.41 times the floor's: a pack must hold the base of each delta.
