@@ -43,3 +43,27 @@ So the bit is now a flag of the record: it moves with an unchanged record whatev
 | `git status` after a sync | 2.4 | 0.070 | | 0.48, against an aim of 0.3 |
 
 The status after a sync examines only the synced files, but Git then writes the whole index again. At 60,000 files such a status takes 89 ms of CPU time, and 62 ms with `index.skipHash`, so the checksum alone does not close the gap at 500,000.
+
+## JGit and isomorphic-git
+
+A test had found that JGit fails on the default sparse index and that isomorphic-git commits a malformed tree from it, and the manual then advised `--no-sparse-index`. That advice was the harmful part.
+A second model ran JGit 7.5 and isomorphic-git 1.47.2 in a profile under Git 2.56, with a staged edit and a new file, and pushed each result.
+
+| Tool and operation | Sparse index | Full index |
+|---|---|---|
+| JGit: `add FILE` and `commit`; `status`; `checkout` | An error, and nothing changes | Right |
+| JGit: `add .` and `commit`; `commit -a` | An error, and nothing changes | **Exit code 0, and the push deleted every file outside the profile** |
+| JGit: `reset` | An error, and nothing changes | The skip-worktree bits are lost, so Git lists those files as deleted |
+| isomorphic-git: `add`, then `weir submit -m` | Right | Right |
+| isomorphic-git: `commit`, also after `add` of a file or of `.` | A tree with an empty name. `git status` and the push then fail. The server refuses such a tree even from an administrator (`test_malformed_objects.py`) | Right |
+| isomorphic-git: staging each row of `statusMatrix`, then `commit` | The same malformed tree | **No error, and the push deleted every file outside the profile** |
+| isomorphic-git: `checkout` of a new branch | An error, with the deletion of those files left staged | No error, and the staged edit was gone. We did not compare that with a whole tree |
+
+So the sparse index added no silent loss, and no wrong tree reached the server from it. It stays the default. The full index is the default under an older Git, and was in 0.5.0, so both tools now have to refuse a profile, as libgit2 does.
+
+| Tool | Chosen | Rejected |
+|---|---|---|
+| JGit, which ignores unknown extensions | A sentence as the value of `core.trustFolderStat`. Only JGit reads that key, and its error prints the sentence. It is set and removed with `extensions.noop-v1` | `core.dirNoGitLinks`, the same way: `jgit reset` still ran |
+| isomorphic-git, which validates no setting | `index.version=4` in a clone with a profile, except an agent's | Converting every index with a profile. Weir decodes and encodes that version: with a full index of 300,000 entries a sync took 0.28 to 0.39 s in place of 0.20 to 0.23 s, in three alternating runs. `weir status` and `git status` took the same |
+
+Both guards depend on what these versions reject, and `test_libraries_in_workspaces.py` shows when a release stops doing so. isomorphic-git still opens a workspace whose profile came after its clone, or from 0.5.0.

@@ -5,7 +5,7 @@ Each function returns HEAD's content of `path` and the changed paths, then commi
 
 import pytest
 from support.programs import PROJECT_ROOT, run_command
-from support.workspaces import make_executable, make_link
+from support.workspaces import SPARSE_INDEX_ENVIRONMENT, make_executable, make_link
 
 PREFIX = PROJECT_ROOT / "build" / "git-clients"
 
@@ -27,15 +27,16 @@ def use_libgit2(directory, path):
     return run_command([PREFIX / "bin/python", "-c", LIBGIT2_SCRIPT, path], cwd=directory).stdout
 
 
-def use_jgit(directory, path):
-    def run_jgit(*arguments):
-        environment = {"JAVA_HOME": str(PREFIX / "lib/jvm"), "XDG_CONFIG_HOME": f"{directory}.home"}
-        return run_command([PREFIX / "bin/jgit", *arguments], cwd=directory, env=environment).stdout
+def run_jgit(directory, *arguments):
+    environment = {"JAVA_HOME": str(PREFIX / "lib/jvm"), "XDG_CONFIG_HOME": f"{directory}.home"}
+    return run_command([PREFIX / "bin/jgit", *arguments], cwd=directory, env=environment).stdout
 
-    output = run_jgit("show", f"HEAD:{path}")
-    output += run_jgit("status", "--porcelain").removeprefix("?? ")
-    run_jgit("add", "new")
-    run_jgit("commit", "-m", "Add")
+
+def use_jgit(directory, path):
+    output = run_jgit(directory, "show", f"HEAD:{path}")
+    output += run_jgit(directory, "status", "--porcelain").removeprefix("?? ")
+    run_jgit(directory, "add", "new")
+    run_jgit(directory, "commit", "-m", "Add")
     return output
 
 
@@ -73,3 +74,32 @@ def test_a_library_reads_and_commits(origin, use_library, options):
     workspace.run_weir("sync", parent)
     origin.check_workspace(workspace, parent)
     workspace.check_integrity()
+
+
+def test_jgit_refuses_a_workspace_only_while_it_has_a_profile(origin):
+    base = origin.commit({"in/file": "1", "out/file": "2"})
+    workspace = origin.clone("--sparse-file", origin.write_sparse_file("in"))
+    (workspace.path / "in/file").write_text("3")
+    with pytest.raises(AssertionError, match="JGit would commit the deletion"):
+        run_jgit(workspace.path, "commit", "-a", "-m", "Edit")
+    # An earlier release has set only the key for libgit2.
+    workspace.run("config", "--unset", "core.trustFolderStat")
+    workspace.run_weir("status")
+    assert workspace.get_output("config", "core.trustFolderStat").startswith("JGit")
+    workspace.run_weir("sync", "--full")
+    run_jgit(workspace.path, "commit", "-a", "-m", "Edit")
+    assert workspace.get_output("diff", "--name-status", base, "HEAD") == "M\tin/file"
+
+
+@pytest.mark.parametrize("kind", ["full-index", "sparse-index"])
+def test_isomorphic_git_refuses_a_clone_with_a_profile(origin, kind):
+    origin.commit({"in/file": "1", "out/file": "2"})
+    env = SPARSE_INDEX_ENVIRONMENT if kind == "sparse-index" else None
+    workspace = origin.clone("--sparse-file", origin.write_sparse_file("in"), env=env)
+    workspace.commit_files({"in/file": "3"})
+    head = origin.commit({"out/file": "4"})
+    workspace.run_weir("sync", "--force", "main")
+    (workspace.path / "new").write_text("new\n")
+    with pytest.raises(AssertionError, match="Unsupported dircache version: 4"):
+        use_isomorphic_git(workspace.path, "in/file")
+    assert workspace.resolve_revision() == head and workspace.get_git_status() == ["?? new"]

@@ -47,10 +47,11 @@ void adopt(LocalRepository& repository, ObjectFetcher& fetcher) {
         record.values.push_back(value ? setting.key + '=' + *value : setting.key);
       }
     }
-    // The next command sets it in a sparse checkout.
-    if (is_sparse_checkout_enabled(repository.get_config()) &&
-        !config.get_string(kLibraryGuardKey)) {
-      record.values.emplace_back(kLibraryGuardKey);
+    // The next command sets them in a sparse checkout.
+    for (const char* key : {kLibraryGuardKey, kJgitGuardKey}) {
+      if (is_sparse_checkout_enabled(repository.get_config()) && !config.get_string(key)) {
+        record.values.emplace_back(key);
+      }
     }
     settings.push_back(std::move(record));
   }

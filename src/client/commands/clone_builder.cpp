@@ -99,7 +99,7 @@ void CloneBuilder::create_repository(const Path& work_tree) {
   settings.push_back({"gc.autoPackLimit", {"200"}});
   std::ranges::copy(options_.settings, std::back_inserter(settings));
   update_config(directory, settings);
-  configure_sparse_index(directory, options_, user_config_);
+  configure_index_format(directory, options_, user_config_);
   write_file_atomically(directory.git_dir / kUnfinishedMarker, describe_clone(options_));
   is_new_ = true;
 }

@@ -21,10 +21,15 @@ void check_git_version(const CloneOptions& options) {
   }
 }
 
-void configure_sparse_index(const GitDirectory& directory, const CloneOptions& options,
+void configure_index_format(const GitDirectory& directory, const CloneOptions& options,
                             const Config& user_config) {
   if (options.is_agent) {
     return;
+  }
+  // isomorphic-git refuses this version. It would take the files outside the profile for deleted,
+  // or commit a malformed tree from a sparse index.
+  if (options.selection != Selection() && !user_config.get_string("index.version")) {
+    update_config(directory, {{"index.version", {"4"}}});
   }
   if (options.has_sparse_index == false) {
     update_config(directory, {{"index.sparse", {"false"}}});

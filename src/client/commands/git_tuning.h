@@ -9,8 +9,8 @@ namespace weir::client {
 // Throws invalid_input if `options` need a later Git than the installed one.
 void check_git_version(const CloneOptions& options);
 
-// Before the first checkout.
-void configure_sparse_index(const GitDirectory& directory, const CloneOptions& options,
+// Chooses the version of the index and whether it is sparse, before the first checkout.
+void configure_index_format(const GitDirectory& directory, const CloneOptions& options,
                             const Config& user_config);
 
 // After it: turns on the file monitor of a large workspace, and says if a later Git would be much

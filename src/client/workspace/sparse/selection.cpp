@@ -62,14 +62,17 @@ bool update_library_guard(const LocalRepository& repository, bool is_needed) {
   const GitDirectory& directory = repository.get_directory();
   const bool is_set = repository.get_config().get_string(kLibraryGuardKey).has_value();
   is_needed = is_needed || (!is_set && has_other_sparse_worktree(directory));
-  if (is_needed == is_set || (is_set && list_worktree_directories(directory).size() > 1)) {
+  is_needed = is_needed || (is_set && list_worktree_directories(directory).size() > 1);
+  const bool guards_jgit = repository.get_config().get_string(kJgitGuardKey) == kJgitGuardValue;
+  if (is_needed == is_set && is_needed == guards_jgit) {
     return false;
   }
   if (is_needed) {
-    update_config(directory,
-                  {{"core.repositoryFormatVersion", {"1"}}, {kLibraryGuardKey, {"true"}}});
+    update_config(directory, {{"core.repositoryFormatVersion", {"1"}},
+                              {kLibraryGuardKey, {"true"}},
+                              {kJgitGuardKey, {kJgitGuardValue}}});
   } else {
-    update_config(directory, {{kLibraryGuardKey, {}}});
+    update_config(directory, {{kLibraryGuardKey, {}}, {kJgitGuardKey, {}}});
   }
   return true;
 }

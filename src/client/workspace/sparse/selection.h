@@ -10,6 +10,11 @@ namespace weir::client {
 
 // Git ignores this extension, and libgit2 refuses a repository that has it.
 inline constexpr char kLibraryGuardKey[] = "extensions.noop-v1";
+// JGit ignores unknown extensions. It refuses a repository in which this key, which Git does not
+// read, is not a boolean, and prints the value.
+inline constexpr char kJgitGuardKey[] = "core.trustFolderStat";
+inline constexpr char kJgitGuardValue[] =
+    "JGit would commit the deletion of files outside the sparse checkout";
 
 using git::Selection;
 
