@@ -80,3 +80,20 @@ The routes take a barrier before such a change, and the test now does too. Eight
 had counted as a successful read. The server now ignores that answer, and the test is unchanged. Of 80 copies, 78 then passed; two gave no result within the 40 s that the experiment allowed.
 
 `test_readers_of_one_page_share_one_failure` failed once while it waited for its readers: `realpath` raised for a descriptor that a starting process had just closed. That now counts as not yet open. The fault and the checks are unchanged.
+
+## The changes after e3be6834
+
+By a model that had made none of them, at load averages of 80 to 150 on 32 cores. Each of the three cases ran once.
+
+| Change | Verdict | Evidence |
+|---|---|---|
+| A server encrypts up to 256 KiB in one call, so `WEIR_TLS_FAULT=corrupt` changed one byte where it had changed 16 | **Weaker** for a response with several checksums. Restored: it changes a byte in each record | No test used that variable, only the fleet benchmark. `test_a_piece_that_is_corrupted_in_transit_comes_from_a_node` now does. Of a file of 2 MiB, the nodes sent 702 bytes without the fault, and all with it |
+| `WEIR_TLS_FAULT=stall` sleeps once for 256 KiB | As strict. The reader still gets nothing for 10 s, against a timeout from 0.6 s. One that waited longer would get 16 times as much | In the same set-up the host delivered 0 bytes. That is no test, since load scales the timeout. The fleet benchmark itself was not run |
+| `crash-after-space-alarm-loses-push` adds Raft entries by deletions in place of reads | As strict: the indexes and checks are the same | It ends at "no alarm", as it has since [the fix](bugs/crash-after-space-alarm.md). So it asserts nothing today, and two unit tests guard that fix |
+| `starting-edge-cuts-clone-after-merge` slows the link during the merge, and waits 60 s for it in place of 20 | As strict. Only the set-up changed, and the kill comes at the former rate | It still reports its known defect |
+| `edge-follows-paused-voter-for-lag-timeout` is no known issue | **Stricter:** a wrong result now fails the suite | It passed |
+| `limit_download_rate` replaces a queueing discipline | As strict: the parameters are the same | By reading |
+| A failed case prints its logs, which the search for shell errors skips | As strict: all of the script's own output precedes them | By reading |
+| Listings of `/proc` and of partial files skip entries that vanish | As strict. They raised before, and hidden directories such as `.git` are still entered | By reading |
+| `test_following_faults.py` names `followed-2` | As strict. The set-up requires exactly one match of that name, so the removal is not empty for a wrong one | By reading |
+| `jitter.cpp` | Only adds delays, under `--jitter` | |

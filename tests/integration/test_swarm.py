@@ -16,7 +16,13 @@ from support import run_command
 from support.hosts import FILE_COUNT, Host, get_node_share, make_files
 from support.http import send_request
 from support.packs import encode_varint
-from support.programs import is_sanitized, make_clock_environment
+from support.programs import (
+    find_program,
+    inject_faults,
+    is_sanitized,
+    make_clock_environment,
+    make_environment,
+)
 from support.releases import needs_release, use_release
 from support.workspaces import Origin, Workspace
 
@@ -159,6 +165,22 @@ def test_a_faulty_host_is_bypassed(origin, add_host, fault):
             os.kill(pid, signal.SIGCONT)
     origin.check_workspace(second.workspace, "main")
     origin.check_workspace(third.workspace, "main")
+
+
+def test_a_piece_that_is_corrupted_in_transit_comes_from_a_node(origin, add_host):
+    """The fleet benchmark injects this fault."""
+    content = random.Random(1).randbytes(2 << 20)
+    origin.commit({"art": content})
+    faulty, second = add_host("faulty"), add_host("second")
+    environment = make_environment(faulty.env | inject_faults(WEIR_TLS_FAULT="corrupt"))
+    # The daemon would keep a pipe open.
+    streams = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
+    command = [find_program("weir"), "daemon", "run", "--detach"]
+    subprocess.run(command, env=environment, check=True, **streams)
+    faulty.clone()
+    assert faulty.list_pieces()
+    assert second.clone()["received_bytes"] > len(content)
+    origin.check_workspace(second.workspace, "main")
 
 
 def make_bulk_files(seed):

@@ -8,7 +8,8 @@
 //   WEIR_DISK_FULL_AT=N    fails call N and all later ones that need space with ENOSPC
 //   WEIR_SYNC_FAILS_UNDER=DIRECTORY   fails the sync of each regular file below it with EIO
 //   WEIR_MEMINFO=FILE      opens FILE in place of /proc/meminfo
-//   WEIR_TLS_FAULT=corrupt|stall      changes a byte of each large TLS write, or delays it by 10 s
+//   WEIR_TLS_FAULT=corrupt|stall      changes a byte in each record of a large TLS write, or
+//                                     delays that write by 10 s
 
 #include <dlfcn.h>
 #include <fcntl.h>
@@ -231,6 +232,7 @@ int remove(const char* path) noexcept {
 
 int SSL_write_ex(void* connection, const char* data, size_t size, size_t* written_size) {
   constexpr size_t kMinFaultyBytes = 8192;
+  constexpr size_t kRecordBytes = 16384;
   constexpr unsigned kStallSeconds = 10;
   const char* variable = std::getenv("WEIR_TLS_FAULT");
   const std::string_view fault = variable != nullptr && size >= kMinFaultyBytes ? variable : "";
@@ -238,7 +240,9 @@ int SSL_write_ex(void* connection, const char* data, size_t size, size_t* writte
   thread_local std::string copy;
   if (fault == "corrupt") {
     copy.assign(data, size);
-    copy[kMinFaultyBytes - 1] ^= 1;
+    for (size_t offset = kMinFaultyBytes - 1; offset < size; offset += kRecordBytes) {
+      copy[offset] ^= 1;
+    }
     data = copy.data();
   } else if (fault == "stall") {
     ::sleep(kStallSeconds);
