@@ -21,6 +21,7 @@ All were reproduced, and are fixed. The tests are in `test_editing_hazards.py`, 
 | `submit -m` **deleted files on the server** | A staged change outside the profile, as after `git merge --squash`, with a full index; or a lost index, with either kind | An absent file counted as deleted. Such a path is refused, and so is an empty index |
 | It replaced a file that the user had never seen | A new file with the name of one outside the profile | The same check. `revert` takes that file away |
 | It landed a deletion without the new files | A file became a directory, and no path was named | `git status -unormal` omits a directory whose name is a file in the index. Found by the random sequences |
+| It landed an edited `.gitmodules` without the staged submodule | `git submodule add`, or `git rm` of one | The status ignored submodules. Such a change is refused by name, since its commit may be on no server |
 | It kept a file on the server | `git rm --cached` of an ignored file | It read the working file again |
 | `edit`, `submit`, `revert`, `lock` and `unlock` took **other files** | `map[1]/` beside `map1/`; a repeated `revert 'shot[1].psd'` | The current directory became part of the glob. Existing directories are literal, and so is a name without `*` or `?` |
 | `--restore` gave an older version | A revert was killed and repeated: 54 of 85 points | The committed version was copied again, under a later number |
@@ -85,10 +86,9 @@ Of curl's last seven, five have more than 8 copies, and two take another of seve
 
 ## Left open
 
-- JGit cannot read the default sparse index, and isomorphic-git commits a malformed tree from it. Both work with `--no-sparse-index`, as the manual now says. go-git fails in a profile either way.
+- go-git fails in a profile. JGit and isomorphic-git [now refuse one](safe-sparse-index.md#jgit-and-isomorphic-git).
 - `git cherry-pick`, and `git status` and `git commit` after `git merge --squash`, download the changed files outside the profile.
-- `submit -m` lands an edited `.gitmodules` and says nothing of a staged submodule that it leaves out.
-- A large file that was staged and then reverted stays in `.git`, beside its copy. `weir evict` keeps it.
+- A large file that was staged and then reverted stays in `.git`, beside its copy. `weir evict` keeps it, as the manual says.
 - After a fetch of a forced push, `weir log` calls the removed commits local.
 
 ## Not tried

@@ -92,6 +92,12 @@ It was not built. `weir verify` finds the file. `forced-sync-misses-overwrite-be
 
 With 262 large files under a limit of 256 descriptors, the piece scheduler's read of `/proc/loadavg` threw on a worker thread, which ended the process with SIGABRT. That read now gives 0.
 
+### A forced sync blocked on a named pipe
+
+Git opens `.gitattributes`, `.gitignore` and `.gitmodules` without checking their type. A forced sync now removes such a pipe before it starts a Git that would open it: above each file of a filter driver, in the untracked directories of a clean, and in submodules.
+Other commands name it. Profiles are read from the commit, and were not affected. A check of every directory in each sync was rejected for its three calls a directory, so a sync with no filter, clean or submodule pays nothing.
+For the same reason `weir status` still blocks, as `git status` does, on a pipe below the root. `test_special_control_files.py` also showed that a clean left the empty directories that an untracked `.gitignore` had hidden, which is fixed.
+
 ### `git gc` fails after a kill (open)
 
 A kill between the renames of a pack and of its index leaves the pack, and the `git gc` of Git 2.39 then fails. `weir` removes such a pack only after an hour, since it cannot tell it from one that a running Git is installing.
@@ -101,7 +107,6 @@ Completing the installation from the staged index would close it for kills, and 
 
 | Lead | State |
 |---|---|
-| A job replaces `.gitattributes` by a named pipe. A forced sync that must run a clean filter then waits for ever, in `git hash-object` | Seen once, not fixed |
 | A base whose filter or encoding keeps its size, and whose blob is not stored, fails only in the pass, which then needs the network | By reading |
 | A host does not check the digest of a piece that it reads from its own daemon's directory, so damage to a record's kind could read as `expired` | By reading; the 200 runs did not hit it |
 | The sync after a kill completes the old checkout first, through packs, so a cancelled job costs an agent a second copy of that change | By reading; not timed |

@@ -219,3 +219,27 @@ def test_killed_revert_in_a_mount_leaves_no_file_to_submit(origin, daemon):
         workspace.run_weir(*arguments)
         assert workspace.get_git_status() == [], point
         assert read_copies(workspace)[-1] == f"work {point}"
+
+
+@pytest.mark.parametrize("change", ["moved", "added", "removed", "replaced-file"])
+def test_submit_refuses_a_staged_submodule_by_name(origin, library, change):
+    base = origin.commit({"file": "1", "other": "1"})
+    workspace = origin.clone()
+    path = {"added": "new lib", "replaced-file": "other"}.get(change, "lib")
+    if change == "removed":
+        workspace.run("rm", "-q", path)
+    else:
+        if change == "replaced-file":
+            (workspace.path / path).unlink()
+        (workspace.path / path).mkdir(exist_ok=True)
+        workspace.run("update-index", "--add", "--cacheinfo", f"160000,{base},{path}")
+    (workspace.path / "file").write_text("2")
+    status = workspace.get_git_status()
+
+    for paths in [[], [path, "file"]]:
+        result = workspace.run_weir("submit", "-m", "Edit", *paths, check=False)
+        assert result.returncode == 3 and f"submodules:\n  {path}\n" in result.stderr
+        assert workspace.resolve_revision() == base and workspace.get_git_status() == status
+    workspace.run_weir("submit", "-m", "Edit", "file")
+    assert workspace.get_output("diff", "--name-only", base, "origin/main") == "file"
+    assert workspace.get_git_status() == [line for line in status if line != " M file"]

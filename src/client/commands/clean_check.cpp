@@ -26,8 +26,8 @@ class DifferenceList {
     add_paths("modified:", prefix, changes.damaged);
     add_paths("converted:", prefix, changes.converted);
     add_paths("deleted:", prefix, changes.deleted);
-    add_paths("untracked:", prefix, list_untracked_paths(repository.get_directory()));
     const EncodedIndex index = read_index(repository);
+    add_paths("untracked:", prefix, list_untracked_paths(repository.get_directory(), index));
     // A mount runs no filter driver.
     if (!is_virtual_workspace(repository.get_directory())) {
       if (const auto path = find_unfiltered_file(

@@ -6,6 +6,7 @@
 #include "client/store/commit_graph_reader.h"
 #include "client/store/git_command.h"
 #include "client/store/staged_file.h"
+#include "client/workspace/attributes/control_files.h"
 #include "platform/file_system.h"
 
 namespace weir::client {
@@ -35,6 +36,7 @@ int64_t get_batch_commit_count(const Config& config) {
 // All versions, as of 2.56: Git leaves the changes of a submodule with ignore=all out of a filter,
 // and `git log -- SUBMODULE` then omits those commits.
 bool has_ignored_submodule(const LocalRepository& repository) {
+  check_control_files_above(repository.get_directory().work_tree, "", SpecialFileAction::refuse);
   constexpr std::array kSources = {"--includes", "--file=.gitmodules", "--blob=HEAD:.gitmodules"};
   return std::ranges::any_of(kSources, [&](const char* source) {
     return try_run_git(repository.get_directory(),

@@ -78,7 +78,7 @@ void fetch_other_repositories(const LocalRepository& repository) {
   const std::string mode = config.get_string("fetch.recurseSubmodules")
                                .value_or(config.get_string("submodule.recurse").value_or("no"));
   if (try_parse_config_bool(mode) == true &&
-      exists(repository.get_directory().work_tree / ".gitmodules")) {
+      is_regular_file(repository.get_directory().work_tree / ".gitmodules")) {
     run_fetch({"submodule", "--quiet", "foreach", "--recursive", "git", "fetch", "--quiet"});
   }
 }

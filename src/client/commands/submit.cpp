@@ -167,7 +167,7 @@ void report_unsent_paths(const std::vector<std::string>& paths, const SubmitSumm
 // gitlinks.
 void warn_of_moved_submodules(const LocalRepository& repository, Progress& progress) {
   const GitDirectory& directory = repository.get_directory();
-  if (exists(directory.work_tree / ".gitmodules") &&
+  if (is_regular_file(directory.work_tree / ".gitmodules") &&
       ('\n' + try_run_git(directory, {{"submodule", "status", "--recursive"}}).output)
               .find("\n+") != Bytes::npos) {
     progress.warn(

@@ -42,9 +42,18 @@ StatusPaths select_changed_paths(LocalRepository& repository, ObjectFetcher& fet
                                 patterns.empty() ? std::vector<std::string>{""} : patterns);
   StatusPaths changes = list_changed_paths(repository, selection.list_roots());
   std::vector<std::string> known_paths;
-  for (auto* paths : {&changes.tracked, &changes.staged, &changes.untracked}) {
+  for (auto* paths :
+       {&changes.tracked, &changes.staged, &changes.untracked, &changes.staged_submodules}) {
     std::erase_if(*paths, [&](const std::string& path) { return !selection.contains(path); });
     std::ranges::copy(*paths, std::back_inserter(known_paths));
+  }
+  // The commit that a gitlink names may be on no server.
+  if (!changes.staged_submodules.empty()) {
+    throw Error(ErrorCode::conflict,
+                "nothing was submitted: 'weir submit -m' does not commit the staged changes of "
+                "these submodules:{}\n"
+                "Run 'git commit' and then 'weir submit', or name only other paths.",
+                format_list(changes.staged_submodules));
   }
   if (selection.list_unmatched_patterns(known_paths).empty()) {
     return changes;

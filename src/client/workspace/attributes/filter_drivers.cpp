@@ -50,6 +50,18 @@ Index create_index(std::span<const IndexRecord> files,
   return index;
 }
 
+// Returns the directories that contain `files`, at any depth.
+std::vector<std::string_view> list_prefixes(std::span<const IndexRecord> files) {
+  std::set<std::string_view> prefixes;
+  for (const IndexRecord& record : files) {
+    std::string_view prefix = get_parent_prefix(record.get_path());
+    while (prefixes.insert(prefix).second) {
+      prefix = get_parent_prefix(prefix);
+    }
+  }
+  return {prefixes.begin(), prefixes.end()};
+}
+
 // Whether Git, in `work_tree`, runs `command` without a shell, and cannot start it.
 bool is_exec_failure_expected(const std::string& command, const Path& work_tree) {
   return command.find_first_of("|&;<>()$`\\\"' \t\n*?[#~=%") == std::string::npos &&
@@ -85,9 +97,11 @@ class FilterDrivers::HashProcess {
   ProcessChannel process_;
 };
 
-FilterDrivers::FilterDrivers(GitDirectory directory, const Config& config)
+FilterDrivers::FilterDrivers(GitDirectory directory, const Config& config,
+                             SpecialFileAction special_file_action)
     : directory_(std::move(directory)),
       hooks_(directory_, config),
+      special_file_action_(special_file_action),
       global_attributes_path_(config.get_string("core.attributesFile")) {
   constexpr std::string_view kSection = "filter.";
   for (const auto& [key, value] : config.list(kSection)) {
@@ -124,6 +138,7 @@ FilterDrivers::~FilterDrivers() = default;
 
 git::ObjectId FilterDrivers::hash_file(std::string_view path) const {
   const std::scoped_lock lock(mutex_);
+  check_control_files_above(directory_.work_tree, path, special_file_action_);
   if (!hash_process_) {
     hash_process_ = std::make_unique<HashProcess>(directory_);
   }
@@ -132,6 +147,7 @@ git::ObjectId FilterDrivers::hash_file(std::string_view path) const {
 
 git::ObjectId FilterDrivers::hash_file_as(const Path& file, std::string_view path) const {
   const std::scoped_lock lock(mutex_);
+  check_control_files_above(directory_.work_tree, path, special_file_action_);
   const Bytes output = run_git(directory_, {{"-c", "core.safecrlf=false", "hash-object",
                                              fmt::format("--path={}", path), "--", file}});
   return git::ObjectId::parse_hex(directory_.algorithm, output.substr(0, output.find('\n')));
@@ -140,6 +156,7 @@ git::ObjectId FilterDrivers::hash_file_as(const Path& file, std::string_view pat
 std::optional<Bytes> FilterDrivers::try_read_smudged_blob(const git::ObjectId& id,
                                                           std::string_view path) const {
   const std::scoped_lock lock(mutex_);  // Git never runs two instances of a filter at once.
+  check_control_files_above(directory_.work_tree, path, special_file_action_);
   GitResult result = try_run_git(
       directory_, {{"cat-file", "--filters", fmt::format("--path={}", path), id.to_hex()}});
   return result.exit_code == 0 ? std::optional(std::move(result.output)) : std::nullopt;
@@ -147,6 +164,7 @@ std::optional<Bytes> FilterDrivers::try_read_smudged_blob(const git::ObjectId& i
 
 EncodedIndex FilterDrivers::write_files(std::span<const IndexRecord> files,
                                         std::span<const IndexRecord> attribute_files) const {
+  check_control_files(directory_.work_tree, list_prefixes(files), special_file_action_);
   return run_checkout(files, attribute_files, directory_, {});
 }
 
@@ -159,15 +177,8 @@ void FilterDrivers::stage_files(std::span<const IndexRecord> files,
   staging.opened_work_tree.reset();
   remove_tree(staging.work_tree);
   const absl::Cleanup remove_staging = [&] { try_remove_tree(staging.work_tree); };
-  std::set<std::string_view> prefixes;
-  for (const IndexRecord& record : files) {
-    std::string_view prefix = get_parent_prefix(record.get_path());
-    while (prefixes.insert(prefix).second) {
-      prefix = get_parent_prefix(prefix);
-    }
-  }
   // Git also applies the attribute files that are not in the index.
-  for (const std::string_view prefix : prefixes) {
+  for (const std::string_view prefix : list_prefixes(files)) {
     create_directories(staging.work_tree / prefix);
     const Path source = directory_.work_tree / prefix / kAttributeFileName;
     if (try_get_entry_type(source) == FileType::regular) {

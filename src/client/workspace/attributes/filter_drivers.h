@@ -12,6 +12,7 @@
 
 #include "client/store/git_command.h"
 #include "client/store/hooks.h"
+#include "client/workspace/attributes/control_files.h"
 #include "client/workspace/index/encoded_index.h"
 #include "client/workspace/index/index.h"
 #include "util/error.h"
@@ -26,7 +27,9 @@ class FilterError final : public Error {
 // Paths are from the root of the working tree. Git's failures throw invalid_input. Thread-safe.
 class FilterDrivers {
  public:
-  FilterDrivers(GitDirectory directory, const Config& config);
+  // `special_file_action` applies to the control files above each path that Git is given.
+  FilterDrivers(GitDirectory directory, const Config& config,
+                SpecialFileAction special_file_action);
   ~FilterDrivers();
 
   // Whether a checkout passes files through `driver`. False if weir.skipFilter lists it.
@@ -68,6 +71,7 @@ class FilterDrivers {
 
   const GitDirectory directory_;
   const Hooks hooks_;
+  const SpecialFileAction special_file_action_;
   std::set<std::string> smudging_;
   std::set<std::string> cleaning_;
   std::set<std::string> known_;

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "client/store/git_command.h"
+#include "client/workspace/attributes/control_files.h"
 #include "client/workspace/files/status_index.h"
 #include "client/workspace/index/index_spelling.h"
 #include "platform/capabilities.h"
@@ -25,12 +26,45 @@ bool fits_command_line(const std::vector<std::string>& paths) {
   return std::accumulate(paths.begin(), paths.end(), size_t{0}, add_size) <= kMaxPathspecBytes;
 }
 
+// `line` has the format of `git status --porcelain=v2`. A header is skipped.
+void add_status_line(absl::string_view line, StatusPaths& paths) {
+  if (line.front() == '?') {
+    paths.untracked.emplace_back(line.substr(2));
+    return;
+  }
+  const bool is_unmerged = line.front() == 'u';
+  if (line.front() != '1' && !is_unmerged) {
+    return;
+  }
+  // "1 XY SUBMODULE HEAD_MODE INDEX_MODE FILE_MODE ID ID PATH". A conflict has a mode and an id
+  // more.
+  const std::vector<std::string> fields =
+      absl::StrSplit(line, absl::MaxSplits(' ', is_unmerged ? 10 : 8));
+  const std::string& path = fields.back();
+  const char staged_state = fields.at(1).at(0);
+  const char file_state = fields.at(1).at(1);
+  const bool is_submodule =
+      fields.at(4) == "160000" || (staged_state == 'D' && fields.at(3) == "160000");
+  if (is_submodule && staged_state != '.') {
+    paths.staged_submodules.push_back(path);
+  }
+  // A change between a file and a submodule also adds or removes a file.
+  const bool is_staged =
+      staged_state != '.' && (is_unmerged || !is_submodule || staged_state == 'T');
+  if (is_staged || !is_submodule || file_state == 'T') {
+    paths.tracked.push_back(path);
+  }
+  if (is_staged) {
+    paths.staged.push_back(path);
+  }
+}
+
 // An untracked directory that is listed as one path ends with '/'.
 StatusPaths run_status(const LocalRepository& repository, const std::vector<std::string>& pathspecs,
                        bool lists_every_file) {
   const bool ignores_case = !get_system_capabilities().accepts_all_names;
   GitCommand command{{ignores_case ? "--no-literal-pathspecs" : "--literal-pathspecs", "status",
-                      "--porcelain", "-z", "--no-renames", "--ignore-submodules=all",
+                      "--porcelain=v2", "-z", "--no-renames", "--ignore-submodules=dirty",
                       lists_every_file ? "-uall" : "-unormal", "--"}};
   for (const std::string& path : pathspecs) {
     command.arguments.push_back(ignores_case ? ":(literal,icase)" + path : path);
@@ -46,13 +80,9 @@ StatusPaths run_status(const LocalRepository& repository, const std::vector<std:
   if (index) {
     index->install_result();
   }
-  constexpr size_t kPathOffset = 3;  // After two status letters and a space.
   StatusPaths paths;
   for (const absl::string_view line : absl::StrSplit(output, '\0', absl::SkipEmpty())) {
-    (line.front() == '?' ? paths.untracked : paths.tracked).emplace_back(line.substr(kPathOffset));
-    if (line.front() != '?' && line.front() != ' ') {
-      paths.staged.push_back(paths.tracked.back());
-    }
+    add_status_line(line, paths);
   }
   return paths;
 }
@@ -66,6 +96,11 @@ bool is_directory_path(const std::string& path) {
 StatusPaths list_changed_paths(const LocalRepository& repository,
                                const std::vector<std::string>& paths) {
   const bool is_whole_tree = std::ranges::count(paths, "") > 0 || !fits_command_line(paths);
+  // Examining every directory would undo the gain of the file monitor.
+  for (const std::string& path : is_whole_tree ? std::vector<std::string>{""} : paths) {
+    check_control_files_above(repository.get_directory().work_tree, path,
+                              SpecialFileAction::refuse);
+  }
   // Git's untracked cache serves only a status that lists a new directory as one path.
   StatusPaths changes =
       run_status(repository, is_whole_tree ? std::vector<std::string>() : paths, !is_whole_tree);

@@ -6,11 +6,12 @@
 
 namespace weir::client {
 
-// Sorted paths. Submodules and nested repositories are left out.
+// Sorted paths. Nested repositories are left out, and only the last list has submodules.
 struct StatusPaths {
   std::vector<std::string> tracked;    // The staged or the working version differs from HEAD.
   std::vector<std::string> staged;     // Those of `tracked` whose staged version does.
   std::vector<std::string> untracked;  // Those that are not ignored.
+  std::vector<std::string> staged_submodules;  // Added, removed or at another commit than in HEAD.
 };
 
 // Looks at and below the literal `paths`, where "" is the root. With few paths, its cost does not

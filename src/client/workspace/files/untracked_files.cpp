@@ -11,6 +11,7 @@
 #include "client/store/git_command.h"
 #include "client/store/paths.h"
 #include "client/store/staged_file.h"
+#include "client/workspace/attributes/control_files.h"
 #include "client/workspace/files/batches.h"
 #include "client/workspace/index/encoded_index.h"
 #include "platform/directory.h"
@@ -98,6 +99,34 @@ std::vector<std::string> omit_ignored_paths(const GitDirectory& directory,
   std::ranges::copy_if(paths, std::back_inserter(others),
                        [&](const std::string& path) { return !ignored.contains("./" + path); });
   return others;
+}
+
+// Returns those of the untracked `paths` that are not ignored. Git can then read the ignore rules
+// at and below them.
+std::vector<std::string> select_unignored_paths(const GitDirectory& directory,
+                                                const std::vector<std::string>& paths,
+                                                SpecialFileAction action) {
+  const auto is_ignore_file = [](const std::string& path) {
+    return get_base_name(path) == ".gitignore";
+  };
+  for (const std::string& path : paths) {
+    if (is_ignore_file(path)) {
+      check_control_files_above(directory.work_tree, path, action);
+    }
+  }
+  std::vector<std::string> unignored_paths = omit_ignored_paths(directory, paths);
+  // Removing an untracked .gitignore exposes the directories that it hid.
+  check_control_files_below(
+      directory.work_tree,
+      std::ranges::any_of(unignored_paths, is_ignore_file) ? paths : unignored_paths, action);
+  return unignored_paths;
+}
+
+std::vector<std::string> select_cleaned_paths(const GitDirectory& directory, CleanMode mode,
+                                              const std::vector<std::string>& paths) {
+  return mode == CleanMode::ignored_too
+             ? paths
+             : select_unignored_paths(directory, paths, SpecialFileAction::remove);
 }
 
 // Git would delete the files in the mount, with its edits, and then fail at its mount point.
@@ -205,7 +234,8 @@ void run_git_clean(const GitDirectory& directory, const CleanScope& scope) {
   constexpr int kMaxPassCount = 8;
   for (int pass = 1; pass < kMaxPassCount; ++pass) {
     const std::vector<std::string> remaining = list_untracked_paths(directory, scope);
-    if (remaining.empty()) {
+    // That list omits empty directories.
+    if (remaining.empty() && result.output.find(".gitignore") == Bytes::npos) {
       return;
     }
     check_no_mount_cleaned(directory, scope);
@@ -417,7 +447,17 @@ bool needs_whole_tree(const Path& work_tree, const git::SparseProfile& cone,
 
 }  // namespace
 
-std::vector<std::string> list_untracked_paths(const GitDirectory& directory) {
+void check_all_control_files(const GitDirectory& directory, const EncodedIndex& index,
+                             SpecialFileAction action) {
+  const std::vector<std::string_view> prefixes = list_tracked_prefixes(index);
+  check_control_files(directory.work_tree, prefixes, action);
+  select_unignored_paths(directory, list_unindexed_paths(directory.work_tree, index, prefixes),
+                         action);
+}
+
+std::vector<std::string> list_untracked_paths(const GitDirectory& directory,
+                                              const EncodedIndex& index) {
+  check_all_control_files(directory, index, SpecialFileAction::refuse);
   return list_untracked_paths(directory, CleanScope());
 }
 
@@ -449,9 +489,7 @@ void remove_untracked_files(const GitDirectory& directory, CleanMode mode,
   const std::vector<std::string_view> prefixes = list_tracked_prefixes(index);
   // Git reads every directory twice, so it runs only if there is something to remove.
   std::vector<std::string> paths = list_unindexed_paths(directory.work_tree, index, prefixes);
-  if (mode != CleanMode::ignored_too) {
-    paths = omit_ignored_paths(directory, paths);
-  }
+  paths = select_cleaned_paths(directory, mode, paths);
   if (paths.empty()) {
     return;
   }
@@ -468,10 +506,8 @@ void remove_untracked_files(const GitDirectory& directory, CleanMode mode,
                             std::span<const Path> ignored_directories,
                             const git::SparseProfile& cone,
                             std::span<const std::string> topmost_paths) {
-  std::vector<std::string> paths(topmost_paths.begin(), topmost_paths.end());
-  if (mode != CleanMode::ignored_too) {
-    paths = omit_ignored_paths(directory, paths);
-  }
+  std::vector<std::string> paths =
+      select_cleaned_paths(directory, mode, {topmost_paths.begin(), topmost_paths.end()});
   if (paths.empty()) {
     return;
   }
@@ -488,6 +524,7 @@ void remove_untracked_files(const GitDirectory& directory, CleanMode mode,
 void remove_files_below_gitlink(const GitDirectory& directory, CleanMode mode,
                                 const std::string& path) {
   const CleanScope scope{.mode = mode, .paths = {&path, 1}};
+  check_control_files_below(directory.work_tree, {path}, SpecialFileAction::remove);
   run_git_clean(directory, scope);
   remove_special_files(directory, {}, scope, {path});
   fs::create_directories(directory.work_tree / path);

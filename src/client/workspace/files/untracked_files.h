@@ -7,6 +7,7 @@
 
 #include "client/store/flush_marker.h"
 #include "client/store/git_directory.h"
+#include "client/workspace/attributes/control_files.h"
 #include "git/sparse_profile.h"
 
 namespace weir::client {
@@ -19,7 +20,8 @@ enum class CleanMode : uint8_t { none, untracked, ignored_too };
 
 // Returns the sorted paths that are not ignored. A directory with no tracked file is one path that
 // ends with '/'.
-std::vector<std::string> list_untracked_paths(const GitDirectory& directory);
+std::vector<std::string> list_untracked_paths(const GitDirectory& directory,
+                                              const EncodedIndex& index);
 
 // Returns the directories that are not ignored and cannot be read. Git omits their files from
 // list_untracked_paths().
@@ -51,5 +53,9 @@ std::vector<Path> list_entries_outside(const Path& root, std::span<const Path> d
 
 // Lets the owner remove everything below `root`. It follows no symbolic link, and ignores errors.
 void make_directories_writable(const Path& root);
+
+// Examines the control files of each directory that `index` checks out, or that is not ignored.
+void check_all_control_files(const GitDirectory& directory, const EncodedIndex& index,
+                             SpecialFileAction action);
 
 }  // namespace weir::client

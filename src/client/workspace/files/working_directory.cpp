@@ -52,7 +52,9 @@ WorkingDirectory::WorkingDirectory(LocalRepository& repository, TreePurpose purp
       objects(repository.get_objects()),
       attribute_settings(
           AttributeSettings::load(repository.get_directory(), repository.get_config())),
-      filters(repository.get_directory(), repository.get_config()),
+      filters(repository.get_directory(), repository.get_config(),
+              purpose == TreePurpose::forced_checkout ? SpecialFileAction::remove
+                                                      : SpecialFileAction::refuse),
       trusts_executable_bit(repository.get_config().get_bool("core.filemode").value_or(true) ||
                             (purpose == TreePurpose::forced_checkout &&
                              may_store_executable_bit(repository.get_directory()))),
