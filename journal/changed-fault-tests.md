@@ -83,13 +83,14 @@ had counted as a successful read. The server now ignores that answer, and the te
 
 ## The changes after e3be6834
 
-By a model that had made none of them, at load averages of 80 to 150 on 32 cores. Each of the three cases ran once.
+By a model that had made none of them, at load averages of 80 to 150 on 32 cores. Each of the three cases ran once on the unchanged programs.
 
 | Change | Verdict | Evidence |
 |---|---|---|
 | A server encrypts up to 256 KiB in one call, so `WEIR_TLS_FAULT=corrupt` changed one byte where it had changed 16 | **Weaker** for a response with several checksums. Restored: it changes a byte in each record | No test used that variable, only the fleet benchmark. `test_a_piece_that_is_corrupted_in_transit_comes_from_a_node` now does. Of a file of 2 MiB, the nodes sent 702 bytes without the fault, and all with it |
 | `WEIR_TLS_FAULT=stall` sleeps once for 256 KiB | As strict. The reader still gets nothing for 10 s, against a timeout from 0.6 s. One that waited longer would get 16 times as much | In the same set-up the host delivered 0 bytes. That is no test, since load scales the timeout. The fleet benchmark itself was not run |
-| `crash-after-space-alarm-loses-push` adds Raft entries by deletions in place of reads | As strict: the indexes and checks are the same | It ends at "no alarm", as it has since [the fix](bugs/crash-after-space-alarm.md). So it asserts nothing today, and two unit tests guard that fix |
+| `crash-after-space-alarm-loses-push` adds Raft entries by deletions in place of reads | As strict: the indexes and checks are the same | It ends at "no alarm", as it has since [the fix](bugs/crash-after-space-alarm.md). With that fix taken out, 3 of 3 runs reported the lost push |
+| `test_concurrent_syncs_download_once_and_leave_a_bounded_store` has one voter | As strict for its promise, that three syncs share one download: the bounds are the same. It covers less, since it no longer bounds the bytes of hedges | By reading |
 | `starting-edge-cuts-clone-after-merge` slows the link during the merge, and waits 60 s for it in place of 20 | As strict. Only the set-up changed, and the kill comes at the former rate | It still reports its known defect |
 | `edge-follows-paused-voter-for-lag-timeout` is no known issue | **Stricter:** a wrong result now fails the suite | It passed |
 | `limit_download_rate` replaces a queueing discipline | As strict: the parameters are the same | By reading |
