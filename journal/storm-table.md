@@ -407,3 +407,7 @@ The whole machines' counters, for each agent:
 A profile of one machine in the storm with faults had, for each agent: reclaim and writeback 2.0 s, of which some is from the benchmark's check; `posix_fadvise` 0.86, libcrypto 0.75, the tunnel 0.52, `openat` 0.52 and `pwrite` 0.49.
 
 **Not run:** 500 machines, 3,000 default workspaces, following, Git, a voter's loss of power in place of a pause, and the other traffic of `fleet`. The step `stop` failed on default workspaces when a file appeared during their removal, probably from detached maintenance.
+
+## With direct I/O, larger TLS writes and a new order of admission
+**Question.** With 200 machines: does the storm without a site now end near the links' time, as its simulation does? Does Weir's p99 follow its p50 when the run is repeated, or are its last VMs again those that lose their cores? And how near to the floor are lone agents and followers now?
+The same build of the transfer between hosts has run on [48 machines](lone-download.md).
