@@ -98,3 +98,5 @@ By a model that had made none of them, at load averages of 80 to 150 on 32 cores
 | Listings of `/proc` and of partial files skip entries that vanish | As strict. They raised before, and hidden directories such as `.git` are still entered | By reading |
 | `test_following_faults.py` names `followed-2` | As strict. The set-up requires exactly one match of that name, so the removal is not empty for a wrong one | By reading |
 | `jitter.cpp` | Only adds delays, under `--jitter` | |
+
+Another model read the change to `corrupt`: it alters one byte in each 16 KiB of a write, as it did when each write had that size.

@@ -411,3 +411,132 @@ A profile of one machine in the storm with faults had, for each agent: reclaim a
 ## With direct I/O, larger TLS writes and a new order of admission
 **Question.** With 200 machines: does the storm without a site now end near the links' time, as its simulation does? Does Weir's p99 follow its p50 when the run is repeated, or are its last VMs again those that lose their cores? And how near to the floor are lone agents and followers now?
 The same build of the transfer between hosts has run on [48 machines](lone-download.md).
+
+Commit f3284272, with the earlier options and `--copy-clones` for the 3,000, on another set of VMs. The fixed computation took 48 to 60 ms. No sync failed, and every file of the machines that reported was hashed. Each row is one storm.
+
+| Run | Differs in |
+|---|---|
+| 1, 2 | Nothing: 3,000 agents, a site, `--agent`. The order was Weir 1, Floor 1, Weir 2. The disks had 2 to 3 GB free |
+| 200 | One agent on each machine, with cached trees, alternately with the floor |
+| Following | The agents followed the branch for 30 s before the merge. Its limit is a floor that also downloads |
+| No site | Only the voters send. Its counters include about 400 s of waiting for a lost machine |
+
+**What went wrong.** Fifteen real clones beside the floor's trees filled the disks, so the preparation was repeated with copies. One VM was lost after its syncs in Weir 2, which stopped the second floor at its barrier; **Weir 2 has no floor**.
+Another was lost in the storm without a site. Their agents are in no row, and I do not know why they were lost. The report has no requests of the observer for the storms of 200.
+
+Seconds until an agent has its tree. The limit is the floor's p99 for the same merge:
+
+| Run | Agents | Failed | p50 | p90 | p99 | Last | CPU time / cores | Limit | p99 / limit |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Floor, 200, first | 200 | 0 | 2.1 | 2.55 | 3.61 | 4.81 | 1.8 |  |  |
+| Weir, 200, following | 200 | 0 | 1.71 | 2.01 | 3.02 | 3.13 | 1.57 | 3.61 | 0.838 |
+| Weir, 200, first | 200 | 0 | 4 | 4.57 | 5.39 | 5.73 | 2.61 | 3.61 | 1.5 |
+| Floor, 200, second | 200 | 0 | 2.11 | 2.68 | 3.96 | 4.31 | 1.82 |  |  |
+| Weir, 200, second | 200 | 0 | 3.79 | 4.46 | 5.79 | 6.71 | 2.64 | 3.96 | 1.46 |
+| Floor, 200, third | 200 | 0 | 2.07 | 2.46 | 3.09 | 3.63 | 1.71 |  |  |
+| Weir, 200, third | 200 | 0 | 3.95 | 4.47 | 5.58 | 5.64 | 2.68 | 3.09 | 1.81 |
+| Floor 1 | 3,000 | 0 | 53.8 | 63.9 | 91.2 | 93.7 | 45 |  |  |
+| Weir 1 | 3,000 | 0 | 66.8 | 75.3 | 112 | 123 | 59.5 | 91.2 | 1.23 |
+| Weir 2 | 2,985 | 0 | 71.5 | 78.1 | 101 | 107 | 63.9 |  |  |
+| Weir, no site | 2,970 | 0 | 122 | 196 | 209 | 214 | 88.9 |  |  |
+
+Seconds until a phase had ended for 50% / 90% / all agents:
+
+| Run | `history` | `plan` | `blobs` | `inspect` | `files` | `flush` | `index` | `clean` |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Floor, 200, first |  |  |  |  | 2.1 / 2.5 / 4.7 | 2.1 / 2.5 / 4.8 |  |  |
+| Weir, 200, following | 0.1 / 0.2 / 0.2 | 0.2 / 0.2 / 0.3 | 0.3 / 0.4 / 0.6 | 0.4 / 0.5 / 0.7 | 1.6 / 1.8 / 2.8 | 1.6 / 1.9 / 2.9 | 1.6 / 1.9 / 3.0 | 1.7 / 2.0 / 3.0 |
+| Weir, 200, first | 0.1 / 0.1 / 0.4 | 0.3 / 0.4 / 1.0 | 2.7 / 2.9 / 3.1 | 2.7 / 3.0 / 3.3 | 3.8 / 4.3 / 5.4 | 3.9 / 4.4 / 5.5 | 3.9 / 4.4 / 5.6 | 4.0 / 4.5 / 5.7 |
+| Floor, 200, second |  |  |  |  | 2.1 / 2.6 / 4.3 | 2.1 / 2.6 / 4.3 |  |  |
+| Weir, 200, second | 0.1 / 0.1 / 0.2 | 0.3 / 0.4 / 0.7 | 2.3 / 2.6 / 3.3 | 2.4 / 2.7 / 3.4 | 3.6 / 4.2 / 6.3 | 3.7 / 4.3 / 6.4 | 3.7 / 4.3 / 6.4 | 3.7 / 4.4 / 6.6 |
+| Floor, 200, third |  |  |  |  | 2.0 / 2.4 / 3.5 | 2.1 / 2.4 / 3.6 |  |  |
+| Weir, 200, third | 0.1 / 0.1 / 0.2 | 0.3 / 0.5 / 0.7 | 2.5 / 2.7 / 3.3 | 2.6 / 2.8 / 3.4 | 3.7 / 4.3 / 5.3 | 3.8 / 4.3 / 5.3 | 3.8 / 4.3 / 5.4 | 3.9 / 4.4 / 5.5 |
+| Floor 1 |  |  |  |  | 50.2 / 61.0 / 93.6 | 53.4 / 63.6 / 93.6 |  |  |
+| Weir 1 | 1.1 / 1.5 / 3.7 | 3.7 / 11.7 / 26.8 | 24.4 / 28.9 / 46.8 | 28.0 / 36.4 / 66.7 | 59.3 / 67.5 / 121.7 | 64.8 / 73.9 / 121.7 | 65.0 / 74.1 / 121.9 | 66.4 / 74.9 / 122.1 |
+| Weir 2 | 1.1 / 1.9 / 3.2 | 3.2 / 5.6 / 14.2 | 26.2 / 28.2 / 36.7 | 29.5 / 34.2 / 49.6 | 65.6 / 73.4 / 105.1 | 69.6 / 75.7 / 105.2 | 70.0 / 76.1 / 105.6 | 71.1 / 77.5 / 106.9 |
+| Weir, no site | 2.1 / 3.4 / 5.2 | 2.5 / 4.1 / 6.9 | 117.4 / 192.2 / 205.4 | 117.8 / 192.7 / 209.1 | 121.1 / 195.9 / 213.5 | 121.2 / 195.9 / 214.1 | 121.2 / 196.0 / 214.1 | 121.3 / 196.0 / 214.2 |
+
+The machines' time until p90, or until their own end:
+
+| Run | Machines | User | Kernel | Stolen | Disk wait | Idle | Disk busy | MB/s received | MB/s sent | MB/s read | MB/s written |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Floor, 200, first | Agents | 19% | 60% | 13% | 2% | 6% | 52% | 45.3 | 44.2 | 30.7 | 282 |
+| Weir, 200, following | Agents | 27% | 55% | 3% | 2% | 13% | 43% | 0.0153 | 0.0346 | 3.66 | 406 |
+| Weir, 200, following | Server 0 | 20% | 10% | 1% | 0% | 69% | 3% | 0.671 | 2.14 | 0 | 0.547 |
+| Weir, 200, first | Agents | 20% | 41% | 4% | 1% | 33% | 18% | 24 | 24 | 2.73 | 154 |
+| Weir, 200, first | Server 0 | 10% | 9% | 11% | 0% | 70% | 5% | 0.407 | 11.5 | 0.000896 | 0.376 |
+| Floor, 200, second | Agents | 18% | 61% | 11% | 4% | 6% | 59% | 41.9 | 40.8 | 16.6 | 273 |
+| Weir, 200, second | Agents | 21% | 43% | 5% | 2% | 29% | 22% | 23.4 | 23.4 | 3.12 | 159 |
+| Weir, 200, second | Server 0 | 13% | 8% | 4% | 0% | 76% | 3% | 0.396 | 7.62 | 0.0119 | 0.515 |
+| Floor, 200, third | Agents | 19% | 61% | 12% | 2% | 7% | 53% | 47.6 | 45.7 | 3.75 | 285 |
+| Weir, 200, third | Agents | 20% | 44% | 5% | 2% | 29% | 21% | 24.9 | 24.8 | 4.64 | 158 |
+| Weir, 200, third | Server 0 | 12% | 7% | 0% | 0% | 81% | 2% | 0.38 | 11.5 | 0 | 0.471 |
+| Floor 1 | Agents | 13% | 68% | 9% | 10% | 1% | 98% | 27.3 | 26.6 | 153 | 173 |
+| Weir 1 | Agents | 20% | 64% | 9% | 5% | 3% | 56% | 21.8 | 21.9 | 117 | 144 |
+| Weir 1 | Server 0 | 5% | 7% | 1% | 0% | 87% | 3% | 1.02 | 4.29 | 0.0332 | 0.618 |
+| Weir 2 | Agents | 19% | 67% | 7% | 3% | 3% | 53% | 19.1 | 19.1 | 121 | 134 |
+| Weir 2 | Server 0 | 5% | 6% | 2% | 0% | 87% | 3% | 0.4 | 2.68 | 0.0689 | 0.61 |
+| Weir, no site | Agents | 7% | 28% | 3% | 2% | 59% | 23% | 7.22 | 0.0475 | 71.3 | 46.4 |
+| Weir, no site | Server 0 | 14% | 24% | 7% | 0% | 55% | 3% | 1.23 | 403 | 0.042 | 0.458 |
+| Weir, no site | Server 1 | 16% | 27% | 0% | 0% | 56% | 2% | 1.59 | 587 | 0.0541 | 2.22 |
+| Weir, no site | Server 2 | 14% | 25% | 5% | 0% | 57% | 3% | 1.34 | 434 | 0.0548 | 2.24 |
+
+The machines that ended first and last, for each agent:
+
+| Run | Tenth | End, s | Calibration, ms | CPU-s | MB received | MB sent | Stolen | Disk wait | Idle | `history` | `plan` | `blobs` | `inspect` | `files` | `flush` | `index` | `clean` |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Floor, 200, first | First | 1.66 | 48.3 | 2.69 | 96.7 | 89 | 11% | 2% | 5% |  |  |  |  | 1.6 | 0.0 |  |  |
+| Floor, 200, first | Last | 3.07 | 58 | 4.33 | 97 | 98.1 | 17% | 2% | 10% |  |  |  |  | 3.0 | 0.0 |  |  |
+| Weir, 200, following | First | 1.43 | 50.7 | 2.37 | 0.0281 | 0.0521 | 0% | 2% | 15% | 0.1 | 0.1 | 0.1 | 0.1 | 0.9 | 0.1 | 0.0 | 0.1 |
+| Weir, 200, following | Last | 2.41 | 61 | 3.67 | 0.028 | 0.0662 | 12% | 2% | 10% | 0.1 | 0.1 | 0.2 | 0.1 | 1.6 | 0.1 | 0.0 | 0.1 |
+| Weir, 200, first | First | 3.57 | 48.7 | 4.55 | 97.2 | 153 | 3% | 1% | 32% | 0.1 | 0.2 | 2.1 | 0.1 | 1.0 | 0.1 | 0.0 | 0.0 |
+| Weir, 200, first | Last | 4.97 | 58.7 | 5.98 | 97 | 46.9 | 14% | 2% | 23% | 0.1 | 0.4 | 2.4 | 0.1 | 1.7 | 0.1 | 0.0 | 0.1 |
+| Floor, 200, second | First | 1.68 | 48.2 | 2.72 | 90.1 | 84.5 | 9% | 3% | 7% |  |  |  |  | 1.6 | 0.0 |  |  |
+| Floor, 200, second | Last | 3.18 | 56.6 | 4.49 | 90.2 | 79.6 | 17% | 7% | 6% |  |  |  |  | 3.1 | 0.0 |  |  |
+| Weir, 200, second | First | 3.25 | 44.8 | 4.47 | 90.3 | 158 | 3% | 1% | 27% | 0.1 | 0.2 | 1.7 | 0.1 | 1.0 | 0.0 | 0.0 | 0.0 |
+| Weir, 200, second | Last | 4.98 | 55.4 | 5.95 | 90.1 | 42.8 | 16% | 2% | 22% | 0.1 | 0.4 | 2.3 | 0.1 | 1.8 | 0.0 | 0.0 | 0.1 |
+| Floor, 200, third | First | 1.6 | 49.8 | 2.6 | 98 | 84.7 | 10% | 2% | 7% |  |  |  |  | 1.6 | 0.0 |  |  |
+| Floor, 200, third | Last | 2.83 | 54.5 | 4.1 | 98.1 | 82.5 | 15% | 2% | 10% |  |  |  |  | 2.8 | 0.0 |  |  |
+| Weir, 200, third | First | 3.41 | 48.6 | 4.7 | 98.5 | 142 | 3% | 2% | 26% | 0.1 | 0.2 | 1.8 | 0.1 | 1.0 | 0.1 | 0.0 | 0.1 |
+| Weir, 200, third | Last | 4.97 | 60.3 | 6.21 | 98.3 | 46 | 14% | 3% | 20% | 0.1 | 0.4 | 2.3 | 0.1 | 1.8 | 0.1 | 0.0 | 0.1 |
+| Floor 1 | First | 40.3 | 48.3 | 4.62 | 98.2 | 82.1 | 9% | 4% | 1% |  |  |  |  | 38.7 | 1.2 |  |  |
+| Floor 1 | Last | 74.6 | 56.6 | 7.26 | 96.4 | 95 | 15% | 10% | 1% |  |  |  |  | 71.0 | 2.8 |  |  |
+| Weir 1 | First | 55.6 | 54.6 | 6.48 | 97 | 128 | 9% | 2% | 2% | 1.0 | 3.6 | 18.0 | 3.3 | 25.1 | 1.9 | 0.3 | 1.3 |
+| Weir 1 | Last | 86.1 | 59.7 | 9.17 | 97.3 | 67.5 | 13% | 5% | 2% | 1.2 | 5.6 | 21.2 | 5.7 | 42.7 | 6.0 | 0.3 | 1.9 |
+| Weir 2 | First | 59.7 | 47.5 | 6.9 | 90 | 125 | 7% | 3% | 4% | 1.0 | 2.3 | 20.5 | 3.5 | 26.4 | 3.0 | 0.3 | 0.9 |
+| Weir 2 | Last | 87.4 | 59.5 | 9.88 | 90.2 | 58.6 | 12% | 1% | 2% | 1.2 | 3.5 | 23.9 | 5.2 | 47.3 | 3.3 | 0.5 | 1.3 |
+| Weir, no site | First | 177 | 50.5 | 9.69 | 98.2 | 0.585 | 4% | 3% | 53% | 2.3 | 0.4 | 97.6 | 0.5 | 3.1 | 0.2 | 0.0 | 0.1 |
+| Weir, no site | Last | 211 | 51 | 10.3 | 98.3 | 0.66 | 4% | 2% | 58% | 2.3 | 0.5 | 122.8 | 0.6 | 3.2 | 0.1 | 0.0 | 0.1 |
+
+Seconds for a request beside the storm, p50 / p99:
+
+| Run | Small push | Ref read | Blob read |
+| --- | --- | --- | --- |
+| Weir 1 | 0.243 / 0.527 | 0.00618 / 0.0214 | 0.0035 / 0.0154 |
+| Weir 2 | 0.217 / 0.344 | 0.00571 / 0.0146 | 0.00305 / 0.00994 |
+| Weir, no site | 0.441 / 0.919 | 0.0257 / 0.102 | 0.0112 / 0.0545 |
+
+The whole machines' counters, for each agent:
+
+| Run | CPU-s | Memory, MB | MB read | MB written | Write requests | MB received | MB sent | Connections opened | Servers' MB sent | Servers' CPU-ms | Servers' connections |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Floor, 200, first | 3.61 | 31.2 | 68.5 | 629 | 25,025 | 97.3 | 96 | 5 | 1.71 | 31.5 | 1.12 |
+| Weir, 200, following | 3.16 | 62.8 | 6.61 | 722 | 25,696 | 0.103 | 0.124 | 4.3 | 0.107 | 68.1 | 4.13 |
+| Weir, 200, first | 5.26 | 80.4 | 11.4 | 641 | 21,362 | 97.2 | 97.1 | 10.5 | 0.652 | 84.3 | 4.83 |
+| Floor, 200, second | 3.66 | 29.2 | 37.9 | 616 | 25,498 | 90.4 | 89 | 5 | 1.72 | 28.5 | 1.09 |
+| Weir, 200, second | 5.3 | 81.7 | 12.6 | 631 | 21,639 | 90.3 | 90.2 | 10.5 | 0.638 | 97.9 | 4.75 |
+| Floor, 200, third | 3.44 | 30.8 | 8.06 | 615 | 26,081 | 98.6 | 97.3 | 5 | 1.67 | 20.9 | 1.09 |
+| Weir, 200, third | 5.38 | 81.5 | 19.1 | 644 | 21,979 | 98.5 | 98.3 | 10.6 | 0.66 | 80.6 | 4.85 |
+| Floor 1 | 6.02 | 33.4 | 553 | 630 | 24,360 | 97.7 | 97.8 | 5 | 0.357 | 23.7 | 1.05 |
+| Weir 1 | 7.98 | 85.7 | 530 | 651 | 26,258 | 97.1 | 97.3 | 10.9 | 0.335 | 106 | 5.39 |
+| Weir 2 | 8.56 | 87.4 | 577 | 640 | 26,329 | 90.4 | 90.1 | 7.91 | 0.279 | 91.8 | 2.49 |
+| Weir, no site | 12 | 41.9 | 969 | 656 | 26,802 | 98.9 | 1.35 | 3.71 | 99.9 | 899 | 5.76 |
+
+### What binds now
+1. **At 3,000, the agents' cores.** Weir needs 1.33 times the floor's CPU time, against 1.40 and 1.56 before, and half of the agents end after 1.24 times the floor's, against 1.34 and 1.41. No change of this build was timed alone on 200 machines.
+2. **Weir does not provoke the slow VMs.** Four of the eight last machines of Weir 1 were among the floor's eight last, and three of those lost 54 to 63 core-seconds to the hypervisor there too. Others spend 1.7 times the median kernel time with either program.
+   They set p99 on both sides, so its ratio of 1.23 says less than p50's does: against the earlier floors of 66 and 70 s it would be 1.6 to 1.7.
+3. **Lone agents** take 1.46 to 1.81 times the floor's p99, against 1.59 and 2.04, and 1.8 to 1.9 times its p50, against 2.2 and 2.4. Their CPU time is 1.45 to 1.56 times the floor's. They still [wait 2 s for their bytes](lone-download.md#what-stands-in-the-way).
+4. **Followers** end after 3.0 s at p99, of which `files` is 1.2 s at the median. The floor cannot run without its download, so the target of 1.5 times that is not judged.
+5. **Without a site the tail is gone:** p99 is 4 s after the last download, against 37 s, and the plans arrive after 2.5 s against 40. The 291 GB need 168 s at 575 MB/s for each voter, so p99 is **1.24 times that, which still misses 1.2**.
+   One voter sent 587 MB/s, and two that lost 5 to 7% of their time to the hypervisor sent 403 and 434. Whether their links could do more was not measured. The price of the new order is p50: 122 s against 97, or 0.58 of p99.

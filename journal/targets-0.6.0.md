@@ -9,16 +9,16 @@ On two-core VMs, with one site declared, `--agent` workspaces and TLS. The ratio
 
 | Target | Measured | Result |
 |---|---|---|
-| 3,000 agents: p99 within 2 times the floor's | [111 and 113 s: 1.59 and 1.72 times](storm-table.md#200-machines) | Met |
-| 200 agents: within 2 times the floor's | [8.0 and 7.3 s: 1.59 and 2.04 times](storm-table.md#200-machines) | **Missed** in one of two storms: [the files wait for the last byte, and the first host feeds the site](lone-download.md#what-stands-in-the-way) |
+| 3,000 agents: p99 within 2 times the floor's | [112 s: 1.23 times](storm-table.md#with-direct-io-larger-tls-writes-and-a-new-order-of-admission); a second storm took 101 s, without a floor. [An earlier build: 1.59 and 1.72 times](storm-table.md#200-machines) | Met |
+| 200 agents: within 2 times the floor's | [5.4, 5.8 and 5.6 s: 1.50, 1.46 and 1.81 times](storm-table.md#with-direct-io-larger-tls-writes-and-a-new-order-of-admission) | Met |
 | The same with default workspaces | [5.5 s: 1.42 times](storm-table.md#200-machines), once | Met |
-| 200 agents: 25 times faster than Git's 112 s | [14 times](storm-table.md#200-machines), with Git on other VMs | **Missed**: it needs 4.5 s, and the floor took 3.6 to 5.0 |
+| 200 agents: 25 times faster than Git's 112 s | [19 times](storm-table.md#with-direct-io-larger-tls-writes-and-a-new-order-of-admission), with Git on other VMs | **Missed**: it needs 4.5 s, and [the files wait for the last byte](lone-download.md#what-stands-in-the-way) |
 | 500 machines within 1.25 times 100 | | Not run |
 | `art` on 200 machines: within 2 times the floor's | [38 s: 1.42 times](storm-table.md#200-machines), once. The floor had more uncached bases | Met |
 | A voter loses power, and a tenth of the hosts fail: no healthy sync fails, and p99 grows by at most 30% | [None failed](storm-table.md#200-machines). 3,000 agents: 95 s against 113. 200 agents: 9.0 s against 8.0 and 7.3, on other merges | Met with a paused voter; not run with a power loss. In the simulation [a lost tracker or a slow first host](piece-scheduler.md#faults-from-the-start-in-a-small-site) costs more |
-| No site: p99 within 1.2 times the links' limit | [217 s: 1.40 times](storm-table.md#200-machines), once | **Missed**: the last machines had 15 trees to write at once. [A new order](admission.md#a-machines-agents-and-small-syncs) gives 1.09 to 1.13 in a simulation |
-| No site: p50 at most 0.6 of p99, and 4 connections | [0.44, and 3.2](storm-table.md#200-machines) | Met |
-| Beside any storm, a small push in 1 s and a ref read in 0.2 s | [At most 0.95 s and 0.089 s at p99](storm-table.md#200-machines) | Met |
+| No site: p99 within 1.2 times the links' limit | [209 s: 1.24 times](storm-table.md#with-direct-io-larger-tls-writes-and-a-new-order-of-admission), once | **Missed**: two of the three voters sent 403 and 434 MB/s, where the limit assumes 575 |
+| No site: p50 at most 0.6 of p99, and 4 connections | [0.58, and 3.7](storm-table.md#with-direct-io-larger-tls-writes-and-a-new-order-of-admission) | Met |
+| Beside any storm, a small push in 1 s and a ref read in 0.2 s | [At most 0.92 s and 0.102 s at p99](storm-table.md#with-direct-io-larger-tls-writes-and-a-new-order-of-admission), with 3,000 agents | Met |
 
 ## One agent
 
@@ -47,7 +47,7 @@ The agents that measure the nodes' CPU time are simulated clients of real nodes.
 | Nodes send each piece 1.2 times to a site with peers, under a moving trunk | [31.7 MB for 33.4 MB of distinct pieces](hard-traffic.md#sixteen-agents), with `weir.peerNetwork` | Met with that setting. Not counted with a site alone |
 | Nodes send at most twice the distinct content | [A moving trunk: 2.1 and 4.3 times. Empty machines: 0.9 and 0.7](hard-traffic.md#sixteen-agents). With a site alone, 5.7 and 3.3 | Met for empty machines with `weir.peerNetwork`. Otherwise **missed**: content is in several pieces, and a site's hosts near an idle node share only in a burst |
 | p99 5 times as fast as Git on each kind of traffic | [A moving trunk: 15 and 10 times. Empty machines: 7 and 4](hard-traffic.md#sixteen-agents), on four cores and loopback | **Missed** for PostgreSQL's empty machines, where the cores bind; met in three. Not run for old bases, or on limited links |
-| 200 followers within 1.5 times the floor without a download | [Eight on one machine](following.md#agents-and-a-watch) | Not run |
+| 200 followers within 1.5 times the floor without a download | [3.0 s at p99](storm-table.md#with-direct-io-larger-tls-writes-and-a-new-order-of-admission), once, where the floor with its download takes 3.6 s | Not judged: the floor has no such mode. The estimate was 2.5 s |
 | 8,500 watchers on 0.3 cores, none refused | [0.21 and 0.22 cores, and none closed](admission.md#measured); 0.53 with pushes | Met while idle |
 | 80 ms of server CPU time for a shallow agent of stock Git | [99 and 84 ms in first storms, and 70 in a repeated one](bundles.md#the-nodes-cost-measured-again) | **Missed** in a first storm: the SHA-1 and the cipher of 31 MB |
 | A lone small sync and `git blame` no slower than in 0.5.0 | [0.84 and 0.96 times](against-0.5.0.md#small-syncs-blame-and-cold-clones) | Met |
@@ -131,7 +131,7 @@ With Git 2.56, and a profile of 60,000 files in a tree of 2 million.
 | One case library; stored data in place of four old releases | [One of about 680 lines, and seven archives](test-loop.md) | Met |
 | Conditions in place of fixed sleeps | [242 of 283 stay](test-loop.md#one-case-library) | **Missed**: they time a fault, or a period in which nothing may happen |
 | No pack is cut while the object store hangs | [The segment's object stays while a node reads it](bugs/stalled-pack-loses-segment.md) | Met |
-| Fewer known issues | 58 scripts with `# Known issue` at f3284272, against 63 in 0.5.0 | Met |
+| Fewer known issues | 58 scripts with `# Known issue`, against 63 in 0.5.0 | Met |
 | Debian 13's etcd 3.5 | [No package was available](resume.md#etcd-35) | Not run; the server still refuses it |
 | The lines of `src/` for each feature | In all, 45,614 were added and 12,948 removed between 0.5.0 and f3284272 | Not counted by feature |
 | An independent check of each feature | [The storm's path](check-storm.md), [offices](check-offices.md), [daily work](check-daily-work.md), [Windows](check-windows.md), and [sign-in and the web interface](check-web.md) | Done |
