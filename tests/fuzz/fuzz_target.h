@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "git/object_id.h"
+#include "net/exchange.h"
 #include "platform/file.h"
 
 namespace weir::fuzz {
@@ -18,11 +19,15 @@ struct FuzzTarget {
   // Parses an input and uses the result. It may throw an Error with any code but `internal`.
   std::function<void(ByteView)> run;
   std::vector<Bytes> seeds;  // Valid inputs, from which mutation starts.
+  // Whether it identifies data by compute_checksum(), whose result the fuzzer otherwise makes zero.
+  bool needs_hashes = false;
 };
 
 std::vector<FuzzTarget> list_git_targets();
 std::vector<FuzzTarget> list_wire_targets();
 std::vector<FuzzTarget> list_server_targets();
+std::vector<FuzzTarget> list_swarm_targets();
+std::vector<FuzzTarget> list_browse_targets();
 std::vector<FuzzTarget> list_storage_targets();
 std::vector<FuzzTarget> list_client_targets();
 std::vector<FuzzTarget> list_all_targets();
@@ -39,6 +44,12 @@ Path write_temporary_file(const Path& relative_path, ByteView content);
 
 // Splits an input that holds two arguments at the first NUL byte. The second may be empty.
 std::pair<ByteView, ByteView> split_arguments(ByteView input);
+
+// Serves `input` as the bytes of one connection. The responses stay in the socket's buffer.
+void serve_connection(ByteView input, const net::Handler& handler);
+
+// Calls `visit` with each request in `input`, and rethrows what it throws.
+void for_each_request(ByteView input, const std::function<void(const net::Request&)>& visit);
 
 // The target for a type with decode() and encode(): what it decodes, it must encode and decode
 // again to the same value.

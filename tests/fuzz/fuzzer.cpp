@@ -1,6 +1,8 @@
 // The libFuzzer entry points. $WEIR_FUZZ_TARGET selects a target, and its seeds are written to
 // $WEIR_FUZZ_CORPUS. Without a target the program lists the names.
 
+#include <spdlog/spdlog.h>
+
 #include "fuzz_target.h"
 #include "util/error.h"
 
@@ -15,20 +17,26 @@ void write_seeds(const weir::Path& corpus_directory) {
   }
 }
 
+uint64_t compute_hash(const void* data, size_t size, uint64_t seed) {
+  const weir::ByteView bytes(static_cast<const char*>(data), size);
+  return selected_target.needs_hashes ? std::hash<weir::ByteView>()(bytes) ^ seed : 0;
+}
+
 }  // namespace
 
 extern "C" {
 
 // These replace xxHash's functions, so that a mutated input still matches its checksum and reaches
 // the code behind the check.
-uint64_t XXH3_64bits_withSeed(const void* /*data*/, size_t /*size*/, uint64_t /*seed*/) {
-  return 0;
+uint64_t XXH3_64bits_withSeed(const void* data, size_t size, uint64_t seed) {
+  return compute_hash(data, size, seed);
 }
-uint64_t XXH3_64bits_withSeed_dispatch(const void* /*data*/, size_t /*size*/, uint64_t /*seed*/) {
-  return 0;
+uint64_t XXH3_64bits_withSeed_dispatch(const void* data, size_t size, uint64_t seed) {
+  return compute_hash(data, size, seed);
 }
 
 int LLVMFuzzerInitialize(int* /*argc*/, char*** /*argv*/) {
+  spdlog::set_level(spdlog::level::off);
   const char* const name = std::getenv("WEIR_FUZZ_TARGET");
   for (weir::fuzz::FuzzTarget& target : weir::fuzz::list_all_targets()) {
     if (name == nullptr) {

@@ -1,8 +1,9 @@
-// The files of a workspace.
+// The files of a workspace, and the headers that a client reads from a response's body.
 
 #include "client/store/loose_objects.h"
 #include "client/store/packed_refs.h"
 #include "client/store/promise_ledger.h"
+#include "client/transport/node_file.h"
 #include "client/workspace/checkout/intent.h"
 #include "client/workspace/history/refspec.h"
 #include "client/workspace/index/directory_listing.h"
@@ -13,6 +14,7 @@
 #include "git/compression.h"
 #include "git/hasher.h"
 #include "git/tree.h"
+#include "net/delayed_response.h"
 
 namespace weir::fuzz {
 namespace {
@@ -82,6 +84,17 @@ void run_profile(ByteView input) {
   check_property(SparseState::parse_sparse_checkout(state.to_sparse_checkout()) == state);
 }
 
+void run_node_file(ByteView input) {
+  const Path path = write_temporary_file("nodes", input);
+  read_cluster_file(path, "http://a");
+  read_node_file(path, "http://a");
+}
+
+void run_delayed_header(ByteView input) {
+  MemorySource source(input);
+  net::DelayedHeader::read(source, std::chrono::hours(1), [](uint64_t /*position*/) {});
+}
+
 }  // namespace
 
 std::vector<FuzzTarget> list_client_targets() {
@@ -117,6 +130,12 @@ std::vector<FuzzTarget> list_client_targets() {
         "\xff\xfe"
         "a\0\n\0"s}},
       {"sparse-checkout", SparseState::parse_sparse_checkout, {sparse.to_sparse_checkout()}},
+      {"node-file",
+       run_node_file,
+       {"weir-nodes 1 http://a\nhttp://b\nnear http://b\ntime 1\nhistory 1\nsite s\n"
+        "site-failure 1\nsite-node http://b\n",
+        "weir-clusters 2\nhttp://a http://b http://c\n"}},
+      {"delayed-header", run_delayed_header, {"\nqueued 2\n200\nA: b\n\n"}},
       make_codec_target("checkout-intent",
                         CheckoutIntent{.new_head = {"refs/heads/a", id}, .sparse = sparse}),
   };

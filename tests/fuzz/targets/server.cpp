@@ -1,11 +1,8 @@
 // What a node reads from clients, from its configuration file and from the replicated log.
 
-#include <sys/socket.h>
-
 #include "fuzz_target.h"
 #include "net/conditional_request.h"
 #include "net/openid_discovery.h"
-#include "net/server/connection.h"
 #include "replication/etcd/workarounds/protobuf.h"
 #include "replication/model/cluster_image.h"
 #include "replication/model/locks.h"
@@ -18,6 +15,7 @@
 #include "server/auth/sign_in/claim_check.h"
 #include "server/auth/sign_in/signed_token.h"
 #include "server/bundles/piece_key.h"
+#include "server/bundles/piece_store.h"
 #include "server/diff/slice_key.h"
 #include "server/http/browser_session.h"
 #include "server/http/credentials.h"
@@ -72,23 +70,25 @@ void select_range(ByteView input) {
   check_property(selection.length <= kSize && selection.offset <= kSize - selection.length);
 }
 
-// Serves `input` as the bytes of one connection. The responses stay in the socket's buffer.
 void run_http_connection(ByteView input) {
-  std::array<int, 2> descriptors{};
-  check_property(::socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, descriptors.data()) == 0);
-  File client{FileDescriptor(descriptors[0]), "client socket"};
-  net::TrafficCounters counters;
-  const net::ConnectionTimeouts timeouts{.stall = Milliseconds(1)};
-  net::Connection connection(FileDescriptor(descriptors[1]), nullptr, counters, timeouts);
-  client.write(input);
-  ::shutdown(client.get_descriptor(), SHUT_WR);
-  const auto run_handler = [](const net::Handler&, net::Request& request, net::Response& response) {
+  serve_connection(input, [](net::Request& request, net::Response& response) {
     apply_browser_policy(request, response);
     parse_credentials(request.headers);
     response.send(net::kTextContentType, std::to_string(request.read_body(kMebibyte).size()));
-  };
-  while (connection.process_input({run_handler})) {
-  }
+  });
+}
+
+// The input is the file of a piece, which a node adopts at its start.
+void run_piece_file(ByteView input) {
+  static const TemporaryDirectory directory;
+  Metrics metrics;
+  const DiskSpace disk([] { return std::filesystem::space_info{.available = kGibibyte}; }, 0);
+  PieceStore store(directory.get_path(), kGibibyte, disk, metrics);
+  store.add_piece(1, "key", PieceContent(Bytes()));
+  write_file(std::filesystem::directory_iterator(directory.get_path())->path(), input);
+  store.remove_pieces(1, [](ByteView /*key*/) { return false; });
+  const std::optional<PieceContent> content = store.find_piece(1, "key");
+  check_property(!content || content->get_size() < input.size());
 }
 
 void run_fetch_request(ByteView input) {
@@ -233,6 +233,7 @@ std::vector<FuzzTarget> list_server_targets() {
        std::bind_front(PieceKey::decode, kAlgorithm),
        {PieceKey{SliceKey{.parts = {{trees, 0, 1}}}}.encode(),
         wire::encode_single_blob_key({id, id}), TreePieceKey{{{trees, 0, 1}}}.encode()}},
+      {"piece-file", run_piece_file, {"piecekey\0\0\0\3"s + Bytes(sizeof(uint64_t), '\0')}},
       {"history-key", decode_history_key, {Bytes(storage::SegmentId::kSize, 'a') + "\1\2\3"}},
       {"node-config", std::bind_front(parse_node_config, "node.toml"), {Bytes(kConfig)}},
       {"range-request", select_range, {"bytes=5-20\0W/\"b\", \"c\""s}},

@@ -4,7 +4,6 @@
 #include "git/hasher.h"
 #include "git/pack_format.h"
 #include "git/tree.h"
-#include "util/text.h"
 #include "wire/backup_stream.h"
 #include "wire/bundles.h"
 #include "wire/checkout.h"
@@ -14,7 +13,6 @@
 #include "wire/promises.h"
 #include "wire/records.h"
 #include "wire/refs.h"
-#include "wire/swarm.h"
 #include "wire/tree_edits.h"
 
 namespace weir::fuzz {
@@ -82,35 +80,6 @@ Bytes make_records() {
   return message + group_deltas(kAlgorithm, delta_record);
 }
 
-void run_host_pieces(ByteView input) {
-  MemorySource source(input);
-  for (size_t min_index = 0;
-       const auto frame = PieceFrame::read(source, min_index, kMaxPiecesPerHostRequest);) {
-    min_index = frame->index + 1;
-    Bytes piece(std::min<size_t>(frame->size, input.size()), '\0');
-    piece.resize(read_fully(source, piece));
-    PieceVerifier verifier;
-    verifier.write(piece);
-    check_property(!verifier.is_valid({}, "id"));
-  }
-}
-
-// The encodings of a host's request, and the credential in it.
-FuzzTarget make_host_request_target() {
-  const SigningKey key = SigningKey::generate();
-  wire::proto::SwarmTrust trust;
-  trust.add_node_keys(key.get_public_key());
-  const auto run = [trust](ByteView input) {
-    const auto [ids, encoded_credential] = split_arguments(input);
-    check_property(!decode_hex(ids) || decode_hex(ids)->size() * 2 == ids.size());
-    const Bytes credential = decode_base64(encoded_credential).value_or("");
-    check_property(!is_credential_valid(trust, credential, "another key digest", 0));
-  };
-  return {"host-request",
-          run,
-          {fmt::format("00ff{}{}", '\0', encode_base64(sign_credential(key, {})))}};
-}
-
 Bytes make_backup_stream() {
   Bytes stream;
   MemorySink sink(stream);
@@ -152,9 +121,6 @@ std::vector<FuzzTarget> list_wire_targets() {
       {"chunk-stream",
        run_chunk_stream,
        {fmt::format("{}{}data", kChunkStreamHeader, ChunkHeader{4, 4}.encode())}},
-      {"host-pieces", run_host_pieces, {PieceFrame{1, 5}.encode() + "piece"}},
-      {"signed-piece", get_piece_content, {sign_piece(SigningKey::generate(), 1, "id", "content")}},
-      make_host_request_target(),
       {"backup-stream", run_backup_stream, {make_backup_stream()}},
   };
 }
