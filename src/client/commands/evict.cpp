@@ -11,6 +11,8 @@
 #include <ranges>
 
 #include "client/commands/fetch.h"
+#include "client/commands/hydration_marks.h"
+#include "client/commands/needed_blobs.h"
 #include "client/commands/unused_trees.h"
 #include "client/commands/workspace_lock.h"
 #include "client/host_store/host_store.h"
@@ -23,80 +25,16 @@
 #include "client/store/pack_users.h"
 #include "client/store/paths.h"
 #include "client/store/promisor_objects.h"
-#include "client/store/staged_file.h"
-#include "client/workspace/checkout/intent.h"
-#include "client/workspace/history/revision.h"
-#include "client/workspace/index/index.h"
-#include "git/object_walk.h"
 #include "platform/file_status.h"
 #include "platform/file_system.h"
 #include "util/retry.h"
 #include "util/text.h"
-#include "wire/large_files.h"
 
 namespace weir::client {
 namespace {
 
-using IdSet = absl::flat_hash_set<git::ObjectId>;
-
 constexpr Milliseconds kWorktreeLockTimeout{5000};
 constexpr Milliseconds kWorktreeLockPollInterval{10};
-
-std::vector<GitDirectory> list_worktrees(const GitDirectory& directory) {
-  std::vector<GitDirectory> worktrees;
-  for (Path& git_directory : list_worktree_directories(directory)) {
-    worktrees.emplace_back(directory).git_dir = std::move(git_directory);
-  }
-  return worktrees;
-}
-
-// Skips absent trees, and those in `visited_trees`.
-void add_blobs_of_tree(const ObjectStore& objects, const git::ObjectId& root, IdSet& visited_trees,
-                       IdSet& ids) {
-  for (std::vector<git::ObjectId> pending = {root}; !pending.empty();) {
-    const std::optional<git::Object> tree = objects.try_read(pending.back());
-    pending.pop_back();
-    for (const git::TreeEntry& entry :
-         git::TreeView(objects.get_algorithm(), tree ? ByteView(tree->data) : ByteView())) {
-      if (!entry.is_tree()) {
-        ids.insert(entry.id);
-      } else if (visited_trees.insert(entry.id).second) {
-        pending.push_back(entry.id);
-      }
-    }
-  }
-}
-
-// An interrupted checkout is completed or undone offline, so it needs the files of both commits.
-IdSet list_blobs_of_interrupted_checkouts(LocalRepository& repository) {
-  const ObjectStore& objects = repository.get_objects();
-  IdSet ids;
-  IdSet visited_trees;
-  for (const GitDirectory& worktree : list_worktrees(repository.get_directory())) {
-    const CheckoutIntent intent = read_intent(worktree).value_or(CheckoutIntent());
-    for (const auto& commit : {intent.old_head.commit, intent.new_head.commit}) {
-      if (commit && objects.try_read_header(*commit)) {
-        add_blobs_of_tree(objects, git::peel_to_tree(objects, *commit), visited_trees, ids);
-      }
-    }
-  }
-  return ids;
-}
-
-// Attribute files always stay, because they decide whether a file counts as edited.
-IdSet list_blobs_in_use(LocalRepository& repository, bool includes_checked_out) {
-  IdSet ids = list_blobs_of_interrupted_checkouts(repository);
-  for (const Path& git_directory : list_worktree_directories(repository.get_directory())) {
-    for (const IndexEntry& entry :
-         read_index(git_directory / "index", repository.get_algorithm()).entries) {
-      if (!entry.skips_worktree &&
-          (!includes_checked_out || get_base_name(entry.path) == ".gitattributes")) {
-        ids.insert(entry.id);
-      }
-    }
-  }
-  return ids;
-}
 
 PackList list_rewritable_packs(const ObjectStore& objects) {
   PackList packs = objects.get_packs();
@@ -110,27 +48,6 @@ PackList list_rewritable_packs(const ObjectStore& objects) {
 
 bool holds_object(const Pack& pack, const git::ObjectId& id) {
   return pack.get_index().find_position(id).has_value();
-}
-
-void add_blobs_of_commits(LocalRepository& repository, ObjectFetcher& fetcher,
-                          std::span<const git::ObjectId> commits, IdSet& ids) {
-  const ObjectStore& objects = repository.get_objects();
-  IdSet visited_trees;
-  for (const git::ObjectId& commit : commits) {
-    add_blobs_of_tree(objects, read_commit_tree(repository, fetcher, commit), visited_trees, ids);
-  }
-}
-
-// Adds what only this repository or an expiring promise may hold when it is needed next.
-void add_blobs_of_local_work(LocalRepository& repository, ObjectFetcher& fetcher,
-                             const LocalWork& work, IdSet& ids) {
-  ids.insert(work.changed_blobs.begin(), work.changed_blobs.end());
-  std::vector<git::ObjectId> bases = work.bases;
-  std::ranges::copy(work.tag_bases, std::back_inserter(bases));
-  std::ranges::copy(work.reflog_bases, std::back_inserter(bases));
-  add_blobs_of_commits(
-      repository, fetcher,
-      find_unreachable_objects(repository.get_algorithm(), fetcher.get_remote(), bases), ids);
 }
 
 bool is_pack_in_use(const Pack& pack, const LeasedObjects& leases) {
@@ -166,15 +83,6 @@ void check_not_borrowed(const GitDirectory& directory) {
                 "it; run 'git repack -a -d' there, and then delete its objects/info/alternates",
                 quote_text(borrower->string()));
   }
-}
-
-// It has an empty file for each hydrated large blob.
-Path get_hydrated_directory(const LocalRepository& repository) {
-  return repository.get_directory().get_weir_directory() / "hydrated";
-}
-
-Path get_small_blob_mark_path(const GitDirectory& directory) {
-  return directory.get_weir_directory() / "keeps-blobs";
 }
 
 // A mount's index may be a link, which is not followed.
@@ -277,7 +185,7 @@ class Eviction {
 
   bool is_hydrated(const OldPack& old) const {
     const std::optional<git::ObjectId> id = find_sole_large_blob(*old.pack);
-    return id ? exists(get_hydrated_directory(repository_) / id->to_hex())
+    return id ? is_large_blob_hydrated(repository_, *id)
               : has_hydrated_small_blobs(repository_.get_directory());
   }
 
@@ -308,7 +216,7 @@ class Eviction {
 
   void choose_blobs(PackList& packs) {
     std::vector<git::ObjectId> candidates = list_packed_blobs(objects_, packs);
-    IdSet kept = list_blobs_in_use(repository_, options_.includes_checked_out);
+    ObjectIdSet kept = list_blobs_in_use(repository_, options_.includes_checked_out);
     std::erase_if(candidates, [&](const git::ObjectId& id) {
       return kept.contains(id) || read_size(id) < options_.min_blob_bytes;
     });
@@ -346,7 +254,7 @@ class Eviction {
           [&](uint32_t position) { return evicted_.contains(index.get_id(position)); });
     });
     const std::vector<git::ObjectId> ids = list_packed_blobs(objects_, packs);
-    evicted_ = IdSet(ids.begin(), ids.end());
+    evicted_ = ObjectIdSet(ids.begin(), ids.end());
   }
 
   void copy_remaining_objects() {
@@ -360,7 +268,7 @@ class Eviction {
   // It makes no request, since a command may wait for the lock.
   void keep_objects_of_later_commands(bool has_index_changed) {
     objects_.refresh();
-    IdSet needed;
+    ObjectIdSet needed;
     if (!has_index_changed) {
       needed = list_blobs_of_interrupted_checkouts(repository_);
     } else {
@@ -370,7 +278,7 @@ class Eviction {
       needed.insert(changed.begin(), changed.end());
     }
     if (!evicted_trees_.empty()) {
-      const IdSet unused_trees = find_unused_trees(repository_, objects_.get_packs());
+      const ObjectIdSet unused_trees = find_unused_trees(repository_, objects_.get_packs());
       std::ranges::copy_if(evicted_trees_, std::inserter(needed, needed.end()),
                            [&](const git::ObjectId& id) { return !unused_trees.contains(id); });
     }
@@ -398,7 +306,7 @@ class Eviction {
       }
       result_.freed_bytes += freed_bytes;
       if (const std::optional<git::ObjectId> id = find_sole_large_blob(*old.pack)) {
-        remove_file(get_hydrated_directory(repository_) / id->to_hex());
+        unmark_large_blob(repository_, *id);
       }
     }
   }
@@ -441,8 +349,8 @@ class Eviction {
   const ObjectStore& objects_ = repository_.get_objects();
   std::vector<OldPack> packs_;  // Each step drops those that stay.
   LocalWorkOptions work_options_;
-  IdSet evicted_;
-  IdSet evicted_trees_;  // Part of `evicted_`.
+  ObjectIdSet evicted_;
+  ObjectIdSet evicted_trees_;  // Part of `evicted_`.
   EvictResult result_;
 };
 
@@ -452,7 +360,7 @@ EvictResult fetch_and_evict(LocalRepository& repository, ObjectFetcher& fetcher,
   const EvictResult result = evict_blobs(repository, fetcher, fetched.current_tips, options);
   renew_pins_if_due(repository, fetcher, fetched.retention);
   if (!options.is_dry_run) {
-    remove_file(get_small_blob_mark_path(repository.get_directory()));
+    unmark_small_blobs(repository.get_directory());
   }
   return result;
 }
@@ -497,31 +405,6 @@ EvictResult evict_blobs(LocalRepository& repository, ObjectFetcher& fetcher,
   return has_precious_objects(repository) || !has_promisor_remote(repository)
              ? EvictResult()
              : Eviction(repository, fetcher, options).run(pushed_tips);
-}
-
-void mark_blobs_hydrated(LocalRepository& repository) {
-  const Path directory = get_hydrated_directory(repository);
-  const ObjectStore& objects = repository.get_objects();
-  // A local blob enters a promisor pack, and so becomes evictable, after it has been pushed.
-  PackList packs = objects.get_packs();
-  std::erase_if(packs, [&](const PackPointer& pack) {
-    return pack->get_path().parent_path() != objects.get_directory() / "pack" ||
-           (pack->is_promisor() && !find_sole_large_blob(*pack));
-  });
-  std::vector<git::ObjectId> ids = list_packed_blobs(objects, packs);
-  std::ranges::copy(objects.list_loose_objects(), std::back_inserter(ids));
-  for (const git::ObjectId& id : ids) {
-    if (const auto header = objects.try_read_header(id);
-        header && header->size >= wire::kLargeBlobBytes) {
-      StagedFile(directory).rename_to(directory / id.to_hex());
-    }
-  }
-  create_directories_durably(repository.get_directory().get_weir_directory());
-  write_file_atomically(get_small_blob_mark_path(repository.get_directory()), "");
-}
-
-bool has_hydrated_small_blobs(const GitDirectory& directory) {
-  return exists(get_small_blob_mark_path(directory));
 }
 
 }  // namespace weir::client

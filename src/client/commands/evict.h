@@ -40,9 +40,4 @@ EvictResult evict(LocalRepository& repository, ObjectFetcher& fetcher, const Evi
 EvictResult evict_blobs(LocalRepository& repository, ObjectFetcher& fetcher,
                         const std::vector<git::ObjectId>& pushed_tips, const EvictOptions& options);
 
-// Exempts the blobs that are stored now from automatic eviction: the large ones until evict()
-// removes them, and all small ones until the next evict().
-void mark_blobs_hydrated(LocalRepository& repository);
-bool has_hydrated_small_blobs(const GitDirectory& directory);
-
 }  // namespace weir::client

@@ -4,7 +4,7 @@
 
 #include <ranges>
 
-#include "client/commands/evict.h"
+#include "client/commands/hydration_marks.h"
 #include "client/promises/absent_blobs.h"
 #include "client/promises/expiring_bases.h"
 #include "client/promises/former_names.h"

@@ -8,6 +8,7 @@
 #include "client/auth/token_variable.h"
 #include "client/commands/commit_graph_maintenance.h"
 #include "client/commands/evict.h"
+#include "client/commands/hydration_marks.h"
 #include "client/commands/unused_trees.h"
 #include "client/fetch/remote_nodes.h"
 #include "client/host_store/host_store.h"
