@@ -125,6 +125,10 @@ void stop_mount(const VirtualWorkspace& workspace, bool is_forced) {
 
 }  // namespace
 
+proto::MountStatus get_mount_status(const Path& git_dir) {
+  return parse_message<proto::MountStatus>(call_mount_process(git_dir, kMountStatusMethod));
+}
+
 std::optional<Bytes> try_call_mount(const VirtualWorkspace& workspace, std::string_view method,
                                     ByteView request) {
   try {
@@ -222,9 +226,7 @@ bool is_mount_salvaged(const GitDirectory& directory) {
   if (!is_virtual_workspace(directory)) {
     return false;
   }
-  const auto status =
-      parse_message<proto::MountStatus>(call_mount_process(directory.git_dir, kMountStatusMethod));
-  return !status.checkout().salvage_directory().empty();
+  return !get_mount_status(directory.git_dir).checkout().salvage_directory().empty();
 }
 
 Bytes call_mount_process(const Path& git_dir, std::string_view method, ByteView request) {

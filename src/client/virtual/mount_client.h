@@ -6,6 +6,7 @@
 
 #include "client/store/config.h"
 #include "client/virtual/state/layout.h"
+#include "client/virtual/state/virtual.pb.h"
 
 namespace weir::client {
 
@@ -40,6 +41,8 @@ bool is_mount_salvaged(const GitDirectory& directory);
 
 // Calls the mount process of the workspace with the Git directory `git_dir`.
 Bytes call_mount_process(const Path& git_dir, std::string_view method, ByteView request = {});
+
+proto::MountStatus get_mount_status(const Path& git_dir);
 
 // Returns nullopt if no process serves `workspace`, or if it ends during the call.
 std::optional<Bytes> try_call_mount(const VirtualWorkspace& workspace, std::string_view method,

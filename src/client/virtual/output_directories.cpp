@@ -7,7 +7,7 @@
 #include "client/store/staged_file.h"
 #include "client/virtual/state/layout.h"
 #include "client/workspace/checkout/nested_repositories.h"
-#include "client/workspace/files/untracked_files.h"
+#include "client/workspace/files/clean.h"
 #include "git/object_check.h"
 #include "git/tree.h"
 #include "platform/directory.h"

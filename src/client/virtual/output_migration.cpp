@@ -14,7 +14,7 @@
 #include "client/virtual/output_directories.h"
 #include "client/virtual/state/layout.h"
 #include "client/virtual/state/record_file.h"
-#include "client/workspace/files/untracked_files.h"
+#include "client/workspace/files/clean.h"
 #include "platform/child_process.h"
 #include "platform/directory.h"
 #include "platform/file_system.h"

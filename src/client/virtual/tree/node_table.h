@@ -17,28 +17,10 @@
 #include "client/virtual/tree/inode_numbers.h"
 #include "client/virtual/tree/journal.h"
 #include "client/virtual/tree/local_files.h"
+#include "client/virtual/tree/transaction_builder.h"
 #include "client/virtual/tree/tree_source.h"
 
 namespace weir::client {
-
-// Builds a proto::TreeTransaction.
-class TransactionBuilder {
- public:
-  // The caller may change the returned record.
-  proto::NodeRecord& set_node(const VirtualNode& node);
-  proto::NodeRecord& add_node(NodeId id, uint64_t inode_key, uint32_t mode, FileTime time);
-  // As set_node(). A cached file also gets a durable entry.
-  proto::NodeRecord& set_node_durably(const VirtualNode& node);
-  void link_node(NodeId directory, std::string_view name, NodeId node);
-  // Leaves the name absent, whether or not the source has it.
-  void remove_entry(NodeId directory, std::string_view name, bool is_in_source);
-  void follow_source(NodeId directory, std::string_view name, FileTime time);
-
-  proto::TreeTransaction transaction;
-
- private:
-  proto::EntryRecord& add_entry(NodeId directory, std::string_view name);
-};
 
 // Says whether the source file at a path lacks write permissions.
 using ReadOnlyPolicy = std::function<bool(const std::string& path)>;
@@ -132,7 +114,6 @@ class NodeTable {
   static VirtualNode* detach_child(VirtualNode& directory, const std::string& name);
   void reconcile_files(bool has_torn_tail);
   void write_snapshot();
-  void encode_snapshot(const VirtualNode& directory, std::vector<Bytes>& records) const;
   void free_unused_inode_numbers();
 
   TreeSource& source_;

@@ -9,73 +9,12 @@
 
 #include <algorithm>
 
+#include "client/virtual/tree/switch_entry.h"
 #include "util/algorithm.h"
 #include "util/path_text.h"
 
 namespace weir::client {
 namespace {
-
-constexpr std::chrono::seconds kMaxLookupLatency{1};
-
-// One name in the old or the new tree.
-struct EntryVersion {
-  uint32_t mode = 0;  // 0 if the name is absent.
-  git::ObjectId id;
-  git::Coverage coverage = git::Coverage::full;  // By that tree's cone.
-
-  bool exists() const { return mode != 0; }
-  bool is_tree() const { return mode == git::kModeTree; }
-  bool is_submodule() const { return mode == git::kModeGitlink; }
-  bool is_checked_out() const { return exists() && coverage != git::Coverage::none; }
-  bool is_partial() const { return coverage == git::Coverage::partial; }
-  bool is_full() const { return is_checked_out() && !is_partial(); }
-  // These two split a version. A submodule counts as a file.
-  EntryVersion get_tree() const { return is_tree() ? *this : EntryVersion(); }
-  EntryVersion get_file() const { return is_tree() ? EntryVersion() : EntryVersion{mode, id}; }
-  bool operator==(const EntryVersion&) const = default;
-};
-
-EntryVersion to_version(const ListedEntry* entry) {
-  return entry != nullptr ? EntryVersion{entry->mode, entry->id} : EntryVersion();
-}
-
-EntryVersion to_version(const proto::FileVersion& message) {
-  return {message.mode(), decode_id(message.object_id())};
-}
-
-// One name of a directory, in the mount and in both trees.
-struct Name {
-  VirtualNode* directory = nullptr;  // Null if the switch creates it.
-  NodeId directory_id = 0;
-  uint64_t directory_inode_key = 0;
-  std::string name;
-  std::string path;
-  // The file that is checked out here, before and after the switch.
-  EntryVersion old_file;
-  EntryVersion new_file;
-  // The subtrees, even if they are outside the cones.
-  EntryVersion old_tree;
-  EntryVersion new_tree;
-  EntryVersion new_source;  // What the directory's new source shows.
-  // The new tree has a file or a link here, outside its cone. Unless the switch is forced, that
-  // file also changes or leaves the cone.
-  bool has_skipped_blob = false;
-  // At most one of these three is set.
-  bool is_removed = false;
-  VirtualNode* node = nullptr;  // The durable entry.
-  EntryVersion source;          // What the directory's present source shows.
-
-  bool exists() const { return node != nullptr || source.exists(); }
-  bool is_directory() const {
-    return node ? node->directory != nullptr : source.is_tree() || source.is_submodule();
-  }
-  bool removes_file() const { return old_file.exists() && !new_file.exists(); }
-  // Whether the name, which is no directory, certainly shows `version`.
-  bool has_version(const EntryVersion& version) const {
-    return node == nullptr ? source == version
-                           : node->object_id == version.id && node->get_git_mode() == version.mode;
-  }
-};
 
 struct SwitchResult {
   bool is_present = false;
@@ -83,17 +22,6 @@ struct SwitchResult {
   bool has_removal = false;       // Of a checked-out path, at or below the name.
   bool holds_files = is_present;  // False for directories with nothing else in them.
 };
-
-// `parent` is the version of the directory that has `version` at `path`.
-EntryVersion apply_cone(EntryVersion version, const EntryVersion& parent,
-                        const git::SparseProfile& cone, const std::string& path) {
-  if (version.is_tree() && parent.is_partial()) {
-    version.coverage = cone.get_coverage(path);
-  } else if (version.exists() && !parent.is_checked_out()) {
-    version.coverage = git::Coverage::none;
-  }
-  return version;
-}
 
 bool holds_files(NodeTable& nodes, const VirtualNode& node) {
   return !node.directory || std::ranges::any_of(nodes.list_names(node), [&](const auto& name) {
@@ -187,8 +115,8 @@ class SwitchPlanner {
     size_t unvisited_count = new_listing->get_entries().size();
     for (const std::string_view name : list_names(
              directory, path, std::span(listings).first(is_source_current ? 0 : listing_count))) {
-      Name entry{directory, record.id(), record.inode_key(), std::string(name),
-                 join_path(path, name)};
+      SwitchEntry entry{directory, record.id(), record.inode_key(), std::string(name),
+                        join_path(path, name)};
       if (directory != nullptr && directory->directory->entries.contains(entry.name)) {
         entry.node = directory->directory->entries.at(entry.name);
         entry.is_removed = entry.node == nullptr;
@@ -256,7 +184,7 @@ class SwitchPlanner {
     return names;
   }
 
-  void set_versions(Name& entry, const EntryVersion& old_version,
+  void set_versions(SwitchEntry& entry, const EntryVersion& old_version,
                     const EntryVersion& new_version) const {
     entry.old_tree = old_version.get_tree();
     entry.new_tree = new_version.get_tree();
@@ -282,18 +210,18 @@ class SwitchPlanner {
   }
 
   // As in Git, a file that the user has deleted comes back only if its version changes.
-  bool writes_file(const Name& entry) const {
+  bool writes_file(const SwitchEntry& entry) const {
     return entry.new_file.exists() && (is_forced_ || entry.old_file != entry.new_file);
   }
 
-  SwitchResult plan_name(Name& entry) {
+  SwitchResult plan_name(SwitchEntry& entry) {
     if (entry.is_directory()) {
       return plan_present_directory(entry);
     }
     return entry.exists() ? plan_present_file(entry) : plan_absent_name(entry);
   }
 
-  SwitchResult plan_present_file(const Name& entry) {
+  SwitchResult plan_present_file(const SwitchEntry& entry) {
     if (is_discarded(entry)) {
       return replace_name(entry);
     }
@@ -319,7 +247,7 @@ class SwitchPlanner {
   }
 
   // Whether the source's entry could stand in for a local file, if their bytes are equal.
-  bool is_releasable(const Name& entry) const {
+  bool is_releasable(const SwitchEntry& entry) const {
     const VirtualNode* node = entry.node;
     return node != nullptr && node->has_local_file() && node->links.size() == 1 &&
            S_ISREG(entry.new_file.mode) && entry.old_file == entry.new_file &&
@@ -327,7 +255,7 @@ class SwitchPlanner {
            node->mode == nodes_.get_checkout_mode(policy_, entry.path, entry.new_file.mode);
   }
 
-  SwitchResult plan_absent_name(const Name& entry) {
+  SwitchResult plan_absent_name(const SwitchEntry& entry) {
     if (writes_file(entry)) {
       // The caller has converted only the files that change.
       const bool is_restored = entry.old_file == entry.new_file && !is_discarded(entry);
@@ -341,7 +269,7 @@ class SwitchPlanner {
     return result;
   }
 
-  SwitchResult plan_present_directory(Name& entry) {
+  SwitchResult plan_present_directory(SwitchEntry& entry) {
     const bool has_index_changes = has_path_below(index_changes_, entry.path);
     if (entry.node == nullptr && !has_index_changes && !has_path_below(converted_, entry.path) &&
         entry.source == (entry.source.is_tree() ? entry.old_tree : entry.old_file) &&
@@ -387,7 +315,7 @@ class SwitchPlanner {
   }
 
   // Makes the name look the same under the new source.
-  SwitchResult keep_name(const Name& entry) {
+  SwitchResult keep_name(const SwitchEntry& entry) {
     if (!entry.exists()) {
       if (entry.is_removed != entry.new_source.exists()) {
         plan_.changes.remove_entry(entry.directory_id, entry.name, entry.new_source.exists());
@@ -419,7 +347,7 @@ class SwitchPlanner {
   }
 
   // Replaces whatever has the name by what the switch writes there.
-  SwitchResult replace_name(const Name& entry) {
+  SwitchResult replace_name(const SwitchEntry& entry) {
     if (entry.new_file.exists()) {
       return write_file(entry);
     }
@@ -427,7 +355,7 @@ class SwitchPlanner {
     return result.is_present ? result : remove_name(entry);
   }
 
-  SwitchResult write_file(const Name& entry) {
+  SwitchResult write_file(const SwitchEntry& entry) {
     const EntryVersion& file = entry.new_file;
     if (const auto converted = converted_.find(entry.path); converted != converted_.end()) {
       plan_.converted_files.emplace_back(converted->second, add_node(entry, file.mode).id());
@@ -441,15 +369,15 @@ class SwitchPlanner {
     return finish_replacement(entry);
   }
 
-  SwitchResult remove_name(const Name& entry) {
+  SwitchResult remove_name(const SwitchEntry& entry) {
     plan_.changes.remove_entry(entry.directory_id, entry.name, entry.new_source.exists());
-    add_stale_entry(entry, /*is_removed=*/true);
+    add_stale_entry(entry, /*is_removed=*/true, start_time_, plan_);
     return {.is_replaced = true, .has_removal = true};
   }
 
   // Replaces the name by a directory with the files that the switch writes below it. If there are
   // none, it changes nothing.
-  SwitchResult create_directory(const Name& entry) {
+  SwitchResult create_directory(const SwitchEntry& entry) {
     EntryVersion old_tree = entry.old_tree;
     const EntryVersion& new_tree = entry.new_tree;
     if (!has_path_below(index_changes_, entry.path)) {
@@ -485,12 +413,12 @@ class SwitchPlanner {
     return {.has_removal = content.has_removal};
   }
 
-  SwitchResult finish_replacement(const Name& entry) {
-    add_stale_entry(entry, /*is_removed=*/false);
+  SwitchResult finish_replacement(const SwitchEntry& entry) {
+    add_stale_entry(entry, /*is_removed=*/false, start_time_, plan_);
     return {.is_present = true, .is_replaced = true};
   }
 
-  proto::NodeRecord& add_node(const Name& entry, uint32_t git_mode) {
+  proto::NodeRecord& add_node(const SwitchEntry& entry, uint32_t git_mode) {
     const NodeId id = nodes_.allocate_id();
     plan_.changes.link_node(entry.directory_id, entry.name, id);
     return plan_.changes.add_node(id,
@@ -499,7 +427,7 @@ class SwitchPlanner {
   }
 
   // It replaces the paths below it, which were added last.
-  void add_untracked_path(const Name& entry) {
+  void add_untracked_path(const SwitchEntry& entry) {
     if (!is_forced_ || entry.path == ".git") {
       return;
     }
@@ -512,71 +440,15 @@ class SwitchPlanner {
 
   // Lists `entry` as undecided. It counts as absent, so that its directory is not listed as
   // undecided too.
-  SwitchResult ask_caller(const Name& entry) {
-    proto::LocalPath& local = *plan_.response.add_undecided();
-    local.set_version(get_version_stamp(entry));
-    describe_content(entry, local);
-    proto::PathChange& change = *local.mutable_change();
-    change.set_path(entry.path);
-    *change.mutable_old_file() = encode_version(entry.old_file.mode, entry.old_file.id);
-    *change.mutable_new_file() = encode_version(entry.new_file.mode, entry.new_file.id);
+  SwitchResult ask_caller(const SwitchEntry& entry) {
+    *plan_.response.add_undecided() = describe_local_path(nodes_, entry);
     return {};
   }
 
-  void describe_content(const Name& entry, proto::LocalPath& local) const {
-    if (!entry.exists()) {
-      return;
-    }
-    const VirtualNode* node = entry.node;
-    local.set_mode(node ? node->mode : nodes_.to_file_mode(entry.source.mode));
-    if (entry.is_directory()) {
-      return;
-    }
-    if (node == nullptr || !node->object_id.is_zero()) {
-      local.set_blob_id(encode_id(node ? node->object_id : entry.source.id));
-    } else if (node->has_local_file()) {
-      local.set_local_file(std::to_string(node->id));
-    } else if (S_ISLNK(node->mode)) {
-      local.set_link_target(node->link_target);
-    }
-  }
-
-  bool is_discarded(const Name& entry) const {
+  bool is_discarded(const SwitchEntry& entry) const {
     const auto discarded = discarded_.find(entry.path);
     return discarded != discarded_.end() &&
-           (is_forced_ || discarded->second == get_version_stamp(entry));
-  }
-
-  uint64_t get_version_stamp(const Name& entry) const {
-    if (entry.node == nullptr) {
-      return 0;
-    }
-    const struct stat status = nodes_.get_status(*entry.node);
-    return compute_checksum(fmt::format("{} {} {} {}", entry.node->id, entry.node->write_count,
-                                        status.st_mode, to_file_time(status.st_ctim)));
-  }
-
-  void add_stale_entry(const Name& entry, bool is_removed) {
-    const VirtualNode* directory = entry.directory;
-    if (directory == nullptr ||
-        (directory->kernel_reference_count == 0 && directory->id != kRootNodeId)) {
-      return;
-    }
-    const auto cached = directory->directory->cached_files.find(entry.name);
-    const VirtualNode* node =
-        cached != directory->directory->cached_files.end() ? cached->second : entry.node;
-    // The kernel remembers absent names too.
-    const bool is_cached = node != nullptr || !entry.exists();
-    if (is_cached || directory->directory->requested_names.contains(entry.name)) {
-      const bool becomes_directory = !entry.new_file.exists() || entry.new_file.is_submodule();
-      plan_.changed_names.push_back({directory->id, entry.path, is_removed,
-                                     is_removed ? entry.is_directory() : becomes_directory});
-    }
-    if (is_cached) {
-      const bool needs_eviction =
-          node == nullptr || node->directory || start_ - node->last_lookup_time < kMaxLookupLatency;
-      plan_.stale_entries.push_back({directory->id, entry.name, needs_eviction});
-    }
+           (is_forced_ || discarded->second == get_version_stamp(nodes_, entry));
   }
 
   NodeTable& nodes_;
@@ -587,7 +459,7 @@ class SwitchPlanner {
   const bool releases_local_files_;
   const absl::flat_hash_set<std::string> kept_;
   const FileTime time_;
-  const Clock::time_point start_ = Clock::now();
+  const Clock::time_point start_time_ = Clock::now();
   absl::flat_hash_map<std::string, uint64_t> discarded_;  // With the version stamps.
   absl::btree_map<std::string, const proto::PathChange*> index_changes_;
   absl::btree_map<std::string, int> converted_;

@@ -107,4 +107,9 @@ std::optional<CheckoutIntent> read_intent(const GitDirectory& directory) {
   return data ? std::optional(CheckoutIntent::decode(*data)) : std::nullopt;
 }
 
+uint64_t compute_index_checksum(const LocalRepository& repository) {
+  const Path path = repository.get_index_path();
+  return exists(path) ? compute_checksum(MappedFile(path).get_data()) : 0;
+}
+
 }  // namespace weir::client

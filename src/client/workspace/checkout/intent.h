@@ -35,4 +35,7 @@ void remove_intent(const GitDirectory& directory);
 
 std::optional<CheckoutIntent> read_intent(const GitDirectory& directory);
 
+// The value for CheckoutIntent::old_index_checksum. Zero if the index file is absent.
+uint64_t compute_index_checksum(const LocalRepository& repository);
+
 }  // namespace weir::client

@@ -3,8 +3,8 @@
 #include "client/workspace/checkout/checkout.h"
 #include "client/workspace/checkout/intent.h"
 #include "client/workspace/checkout/preparation.h"
+#include "client/workspace/files/clean.h"
 #include "client/workspace/files/index_edits.h"
-#include "client/workspace/files/untracked_files.h"
 #include "client/workspace/index/encoded_index.h"
 
 namespace weir::client {

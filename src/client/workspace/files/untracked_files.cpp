@@ -4,446 +4,24 @@
 #include <absl/strings/str_split.h>
 
 #include <mutex>
-#include <set>
 
-#include "client/location/nested_mounts.h"
 #include "client/location/virtual_workspace.h"
-#include "client/store/git_command.h"
 #include "client/store/paths.h"
-#include "client/store/staged_file.h"
-#include "client/workspace/attributes/control_files.h"
 #include "client/workspace/files/batches.h"
 #include "client/workspace/index/encoded_index.h"
 #include "platform/directory.h"
 #include "platform/file_status.h"
-#include "platform/file_system.h"
 #include "platform/permissions.h"
 #include "platform/threads.h"
 #include "util/error.h"
 #include "util/path_text.h"
-#include "util/text.h"
 
 namespace weir::client {
 namespace {
 
 namespace fs = std::filesystem;
 
-// Bounds the command line, and Git's matching of each file against each path.
-constexpr size_t kMaxScopePathCount = 1000;
 constexpr size_t kListedFilesPerThread = 8192;
-
-struct CleanScope {
-  CleanMode mode = CleanMode::untracked;
-  std::span<const Path> ignored_directories;
-  // They hold no tracked file. If there is none, the scope is the whole working tree.
-  std::span<const std::string> paths;
-  bool syncs_removals = true;
-};
-
-// Neither command trusts a cache to say that a directory is unchanged.
-GitCommand create_command(const GitDirectory& directory, const std::vector<std::string>& arguments,
-                          const CleanScope& scope) {
-  GitCommand command{
-      {"--literal-pathspecs", "-c", "core.fsmonitor=false", "-c", "core.untrackedCache=false"}};
-  command.arguments.insert(command.arguments.end(), arguments.begin(), arguments.end());
-  if (scope.mode != CleanMode::ignored_too) {
-    // Keeps the Git directory of a nested virtual workspace, whose working tree may be ignored.
-    command.arguments.push_back("--exclude=" + get_outer_git_directory_pattern());
-    for (const Path& path : scope.ignored_directories) {
-      command.arguments.push_back("--exclude=/" + path.string());
-    }
-  }
-  if (!scope.paths.empty()) {
-    command.arguments.emplace_back("--");
-    command.arguments.insert(command.arguments.end(), scope.paths.begin(), scope.paths.end());
-    // Git takes an absent index for an empty one.
-    command.added_environment = {"GIT_INDEX_FILE=" +
-                                 (directory.git_dir / "weir-absent-index").string()};
-  }
-  return command;
-}
-
-std::vector<std::string> list_untracked_paths(const GitDirectory& directory,
-                                              const CleanScope& scope) {
-  std::vector<std::string> arguments = {
-      "ls-files", "-z", "--others", "--directory", "--no-empty-directory", "--sparse"};
-  if (scope.mode != CleanMode::ignored_too) {
-    arguments.emplace_back("--exclude-standard");
-  }
-  return absl::StrSplit(run_git(directory, create_command(directory, arguments, scope)), '\0',
-                        absl::SkipEmpty());
-}
-
-// `reads_index` applies the .gitignore files outside the cone. No path is then in a submodule.
-std::vector<std::string> omit_ignored_paths(const GitDirectory& directory,
-                                            std::span<const std::string> paths,
-                                            bool reads_index = false) {
-  if (paths.empty()) {
-    return {};
-  }
-  Bytes input;
-  for (const std::string& path : paths) {
-    input.append("./").append(path).push_back('\0');
-  }
-  GitCommand command{.arguments = {"check-ignore", "-z", "--stdin"}, .input = input};
-  if (!reads_index) {
-    command.arguments.emplace_back("--no-index");
-  }
-  const GitResult result = try_run_git(directory, command);
-  if (result.exit_code != 0 && result.exit_code != 1) {
-    throw Error(ErrorCode::io_failure, "cannot find the ignored files: {}",
-                result.describe_errors());
-  }
-  const absl::flat_hash_set<std::string> ignored = absl::StrSplit(result.output, '\0');
-  std::vector<std::string> others;
-  std::ranges::copy_if(paths, std::back_inserter(others),
-                       [&](const std::string& path) { return !ignored.contains("./" + path); });
-  return others;
-}
-
-// Returns those of the untracked `paths` that are not ignored. Git can then read the ignore rules
-// at and below them.
-std::vector<std::string> select_unignored_paths(const GitDirectory& directory,
-                                                const std::vector<std::string>& paths,
-                                                SpecialFileAction action) {
-  const auto is_ignore_file = [](const std::string& path) {
-    return get_base_name(path) == ".gitignore";
-  };
-  for (const std::string& path : paths) {
-    if (is_ignore_file(path)) {
-      check_control_files_above(directory.work_tree, path, action);
-    }
-  }
-  std::vector<std::string> unignored_paths = omit_ignored_paths(directory, paths);
-  // Removing an untracked .gitignore exposes the directories that it hid.
-  check_control_files_below(
-      directory.work_tree,
-      std::ranges::any_of(unignored_paths, is_ignore_file) ? paths : unignored_paths, action);
-  return unignored_paths;
-}
-
-std::vector<std::string> select_cleaned_paths(const GitDirectory& directory, CleanMode mode,
-                                              const std::vector<std::string>& paths) {
-  return mode == CleanMode::ignored_too
-             ? paths
-             : select_unignored_paths(directory, paths, SpecialFileAction::remove);
-}
-
-// Git would delete the files in the mount, with its edits, and then fail at its mount point.
-void check_no_mount_cleaned(const GitDirectory& directory, const CleanScope& scope) {
-  const NestedMounts mounts(directory.work_tree);
-  if (mounts.get_paths().empty()) {
-    return;
-  }
-  const std::vector<std::string> untracked_paths = list_untracked_paths(directory, scope);
-  for (const std::string& path : mounts.get_paths()) {
-    const auto contains_mount = [&](const std::string& untracked_path) {
-      return untracked_path.ends_with('/') && (path + '/').starts_with(untracked_path);
-    };
-    if (std::ranges::any_of(untracked_paths, contains_mount) &&
-        (scope.mode == CleanMode::ignored_too ||
-         !omit_ignored_paths(directory, {&path, 1}).empty())) {
-      mounts.check_none_at_or_below(path);
-    }
-  }
-}
-
-// Git spares only the name .git, and would delete the repository, or the objects that it links to,
-// under any other.
-void check_repository_not_cleaned(const GitDirectory& directory) {
-  for (const Path& target : {directory.common_dir, directory.common_dir / "objects"}) {
-    const Path path = fs::relative(target, directory.work_tree);
-    if (!path.empty() && path.get_first_name() != ".." && path.get_first_name() != ".git") {
-      throw Error(ErrorCode::conflict,
-                  "cannot remove the untracked files, because the Git directory {} is among them; "
-                  "move it out of the working tree",
-                  quote_text(path.string()));
-    }
-  }
-}
-
-// Git removes an untracked repository whole, with any of `scope.ignored_directories` in it. Without
-// its .git, which the clean would remove too, it is a plain directory.
-void unlink_repositories_above_ignored_directories(const GitDirectory& directory,
-                                                   const CleanScope& scope) {
-  if (scope.mode == CleanMode::ignored_too) {
-    return;
-  }
-  std::vector<std::string> roots;
-  for (const Path& ignored_directory : scope.ignored_directories) {
-    for (Path path = ignored_directory.parent_path(); !path.empty(); path = path.parent_path()) {
-      const auto is_above_path = [&](const Path& other) {
-        return (path.string() + '/').starts_with(other.string() + '/');
-      };
-      if (try_get_entry_type(directory.work_tree / path / ".git") != FileType::absent &&
-          std::ranges::none_of(scope.ignored_directories, is_above_path)) {
-        roots.push_back(path.string());
-      }
-    }
-  }
-  if (roots.empty()) {
-    return;
-  }
-  const std::vector<std::string> untracked_paths = list_untracked_paths(directory, scope);
-  const Directory work_tree = Directory::open_root(directory.work_tree);
-  for (const std::string& root : roots) {
-    const auto contains_root = [&](const std::string& untracked_path) {
-      return untracked_path.ends_with('/') && (root + '/').starts_with(untracked_path);
-    };
-    if (std::ranges::none_of(untracked_paths, contains_root)) {
-      continue;
-    }
-    if (const std::optional<Directory> repository = work_tree.open_below(root + '/');
-        repository && !omit_ignored_paths(directory, {&root, 1}).empty()) {
-      repository->remove_recursively(".git");
-    }
-  }
-}
-
-// Runs `git clean` once, and syncs its removals if `scope` asks for that.
-GitResult run_clean_pass(const GitDirectory& directory, const CleanScope& scope) {
-  std::vector<std::string> arguments = {"clean", "-d", "--force", "--force"};
-  if (scope.mode == CleanMode::ignored_too) {
-    arguments.emplace_back("-x");
-  }
-  GitCommand command = create_command(directory, arguments, scope);
-  command.added_environment.emplace_back("LC_ALL=C");
-  GitResult result = try_run_git(directory, command);
-  if (!scope.syncs_removals) {
-    return result;
-  }
-  constexpr std::string_view kRemovalPrefix = "Removing ";
-  std::set<std::string> prefixes;
-  for (const absl::string_view piece : absl::StrSplit(result.output, '\n')) {
-    if (const std::string_view line(piece.data(), piece.size()); line.starts_with(kRemovalPrefix)) {
-      const std::string path = unquote_c_string(line.substr(kRemovalPrefix.size()));
-      prefixes.emplace(get_parent_prefix(strip_trailing_slash(path)));
-    }
-  }
-  Directory::open_root(directory.work_tree)
-      .sync_below(std::vector<std::string_view>(prefixes.begin(), prefixes.end()));
-  return result;
-}
-
-void run_git_clean(const GitDirectory& directory, const CleanScope& scope) {
-  check_repository_not_cleaned(directory);
-  check_no_mount_cleaned(directory, scope);
-  unlink_repositories_above_ignored_directories(directory, scope);
-  GitResult result = run_clean_pass(directory, scope);
-  // Removing an untracked .gitignore exposes the files that it hid.
-  constexpr int kMaxPassCount = 8;
-  for (int pass = 1; pass < kMaxPassCount; ++pass) {
-    const std::vector<std::string> remaining = list_untracked_paths(directory, scope);
-    // That list omits empty directories.
-    if (remaining.empty() && result.output.find(".gitignore") == Bytes::npos) {
-      return;
-    }
-    check_no_mount_cleaned(directory, scope);
-    unlink_repositories_above_ignored_directories(directory, scope);
-    for (const std::string& path : remaining) {
-      make_directories_writable(directory.work_tree /
-                                path.substr(0, path.find_last_not_of('/') + 1));
-    }
-    result = run_clean_pass(directory, scope);
-  }
-  throw Error(ErrorCode::io_failure, "cannot remove the untracked files: {}",
-              escape_lines(result.error_output));
-}
-
-// Git leaves the empty directories outside the cone, since the index has entries below them.
-void remove_empty_sparse_directories(const Path& work_tree, const git::SparseProfile& cone,
-                                     const std::string& path) {
-  const git::Coverage coverage = cone.get_coverage(path);
-  if (coverage == git::Coverage::full) {
-    return;
-  }
-  for (const Path& entry : list_directory(work_tree / path)) {
-    if (get_entry_type(entry) == FileType::directory && entry.filename() != ".git") {
-      remove_empty_sparse_directories(work_tree, cone, join_path(path, entry.filename().string()));
-    }
-  }
-  if (coverage == git::Coverage::none && try_remove_empty_directory(work_tree / path)) {
-    sync_directory((work_tree / path).parent_path());
-  }
-}
-
-// Git enters a directory of HEAD that is not wholly in the cone, but leaves the directory itself,
-// and its pipes, sockets and `.git`. This removes them at or below `path`, and returns whether it
-// has removed a `.git`, which may have hidden files from Git.
-bool remove_sparse_leftovers(const GitDirectory& directory, const git::SparseProfile& cone,
-                             const CleanScope& scope, const std::string& path) {
-  const git::Coverage coverage = cone.get_coverage(path);
-  const auto is_tree_of_head = [&] {
-    return try_run_git(directory, {{"--literal-pathspecs", "ls-tree", "HEAD", "--", path}})
-        .output.starts_with("040000 ");
-  };
-  if (coverage == git::Coverage::full ||
-      (scope.mode != CleanMode::ignored_too &&
-       std::ranges::count(scope.ignored_directories, Path(path)) > 0) ||
-      (!path.empty() && !is_tree_of_head()) ||
-      std::ranges::count(NestedMounts(directory.work_tree).get_paths(), path) > 0) {
-    return false;
-  }
-  bool has_removed_repository = false;
-  std::vector<std::string> special_paths;
-  for (const Path& entry : list_directory(directory.work_tree / path)) {
-    const std::string child = join_path(path, entry.filename().string());
-    if (const FileType type = get_entry_type(entry);
-        entry.filename() == ".git" ? !path.empty() : type == FileType::other) {
-      special_paths.push_back(child);
-    } else if (type == FileType::directory && child != ".git") {
-      has_removed_repository |= remove_sparse_leftovers(directory, cone, scope, child);
-    }
-  }
-  if (scope.mode != CleanMode::ignored_too) {
-    special_paths = omit_ignored_paths(directory, special_paths, /*reads_index=*/true);
-  }
-  for (const std::string& child : special_paths) {
-    if (const auto parent =
-            Directory::open_root(directory.work_tree).open_below(get_parent_prefix(child))) {
-      parent->remove_recursively(get_base_name(child).data());
-      parent->sync();
-      has_removed_repository |= get_base_name(child) == ".git";
-    }
-  }
-  if (coverage == git::Coverage::none && try_remove_empty_directory(directory.work_tree / path)) {
-    sync_directory((directory.work_tree / path).parent_path());
-  }
-  return has_removed_repository;
-}
-
-void clean_scope(const GitDirectory& directory, const git::SparseProfile& cone,
-                 const CleanScope& scope) {
-  constexpr int kMaxPassCount = 8;
-  run_git_clean(directory, scope);
-  for (int pass = 0; pass < kMaxPassCount && remove_sparse_leftovers(directory, cone, scope, "");
-       ++pass) {
-    run_git_clean(directory, scope);
-  }
-  if (scope.mode == CleanMode::ignored_too) {
-    remove_empty_sparse_directories(directory.work_tree, cone, "");
-  }
-}
-
-bool is_in_cone(const Path& work_tree, const git::SparseProfile& cone, const std::string& path) {
-  return get_entry_type(work_tree / path) == FileType::directory
-             ? cone.get_coverage(path) == git::Coverage::full
-             : cone.includes_file(path);
-}
-
-// Adds the subdirectories of `prefix`, and the entries that Git never lists.
-void collect_special_paths(const Path& work_tree, std::string_view prefix,
-                           std::vector<std::string>& paths) {
-  std::error_code unreadable;
-  for (const fs::directory_entry& entry : fs::directory_iterator(work_tree / prefix, unreadable)) {
-    if (Path(entry.path()).string().ends_with("/.git") ||
-        !(entry.is_symlink() || entry.is_regular_file())) {
-      paths.push_back(std::string(prefix) + entry.path().filename().string());
-    }
-  }
-}
-
-// Returns the root and the directories of the checked-out files. They point into `index`.
-std::vector<std::string_view> list_tracked_prefixes(const EncodedIndex& index) {
-  std::vector<std::string_view> prefixes =
-      list_ancestors(std::span(index.records), std::not_fn(&IndexRecord::skips_worktree));
-  if (prefixes.empty()) {
-    prefixes.emplace_back();
-  }
-  return prefixes;
-}
-
-// Returns the entries of the tracked directories `prefixes` that are not checked out from `index`,
-// and the directories that cannot be read.
-std::vector<std::string> list_unindexed_paths(const Path& work_tree, const EncodedIndex& index,
-                                              std::span<const std::string_view> prefixes) {
-  std::mutex mutex;
-  std::vector<std::string> paths;
-  const auto add_path = [&](std::string_view path) {
-    const std::scoped_lock lock(mutex);
-    paths.emplace_back(path);
-  };
-  const Directory root = Directory::open_root(work_tree);
-  const auto add_unindexed_entries = [&](const Directory& directory) {
-    const std::string& prefix = directory.get_prefix();
-    const std::span<const IndexRecord> records = find_records_below(index.records, prefix);
-    const auto get_relative_path = [&](const IndexRecord& record) {
-      return record.get_path().substr(prefix.size());
-    };
-    for (const std::string& name : directory.list_names()) {
-      const auto record = std::ranges::lower_bound(records, name, {}, get_relative_path);
-      if (record != records.end() && get_relative_path(*record) == name
-              ? record->skips_worktree()
-              : prefix + name != ".git" &&
-                    !std::ranges::binary_search(prefixes, prefix + name + '/', std::greater<>())) {
-        add_path(prefix + name);
-      }
-    }
-  };
-  const size_t thread_count = choose_thread_count(index.records.size(), kListedFilesPerThread);
-  run_on_threads(prefixes.size(), thread_count, [&](size_t prefix_index) {
-    const std::string_view path = strip_trailing_slash(prefixes[prefix_index]);
-    try {
-      if (const std::optional<Directory> directory = root.open_below(prefixes[prefix_index])) {
-        add_unindexed_entries(*directory);
-      } else if (root.get_status_below(path)) {
-        add_path(path);
-      }
-    } catch (const Error&) {
-      add_path(path);
-    }
-  });
-  return paths;
-}
-
-// `git clean` leaves the pipes, sockets and entries named .git in each directory that stays. This
-// removes those at or below `paths`, which hold no tracked file. Git also skips a directory that it
-// cannot read, so this makes that readable and cleans `scope` again.
-void remove_special_files(const GitDirectory& directory, const git::SparseProfile& cone,
-                          const CleanScope& scope, std::vector<std::string> paths) {
-  const Directory root = Directory::open_root(directory.work_tree);
-  const auto is_excluded = [&](const std::string& path) {
-    return std::ranges::count(scope.ignored_directories, Path(path)) > 0 ||
-           is_outer_git_directory_name(get_base_name(path));
-  };
-  while (!paths.empty()) {
-    std::erase_if(paths, [&](const std::string& path) {
-      return !root.get_status_below(path) || !is_in_cone(directory.work_tree, cone, path);
-    });
-    if (scope.mode != CleanMode::ignored_too) {
-      std::erase_if(paths, is_excluded);
-      paths = omit_ignored_paths(directory, paths);
-    }
-    for (const std::string& path : std::exchange(paths, {})) {
-      const std::string name(get_base_name(path));
-      const FileType type = get_entry_type(directory.work_tree / path);
-      const std::optional<Directory> parent = root.open_below(get_parent_prefix(path));
-      if (parent && (name == ".git" || type == FileType::other)) {
-        const bool was_unreadable =
-            type == FileType::directory && is_listing_denied(directory.work_tree / path);
-        parent->remove_recursively(name.c_str());
-        parent->sync();
-        if (was_unreadable) {
-          run_git_clean(directory, scope);  // Git could not remove the directories above it.
-        }
-      } else if (type == FileType::directory) {
-        if (is_listing_denied(directory.work_tree / path)) {
-          grant_owner_access(directory.work_tree / path);
-          run_git_clean(directory, scope);
-        }
-        collect_special_paths(directory.work_tree, path + '/', paths);
-      }
-    }
-  }
-}
-
-// Git reads a .gitignore outside the cone from the index, and only the index tells it that a
-// directory with a .git is no nested repository. Removing a .gitignore exposes other paths.
-bool needs_whole_tree(const Path& work_tree, const git::SparseProfile& cone,
-                      const std::string& path) {
-  const std::string_view name = get_base_name(path);
-  return name == ".git" || name == ".gitignore" || !is_in_cone(work_tree, cone, path);
-}
 
 }  // namespace
 
@@ -483,87 +61,143 @@ std::vector<std::string> list_unreadable_directories(const GitDirectory& directo
   return unreadable_paths;
 }
 
-void remove_untracked_files(const GitDirectory& directory, CleanMode mode,
-                            const git::SparseProfile& cone, const EncodedIndex& index,
-                            FlushMode flush_mode, std::span<const Path> ignored_directories) {
-  const std::vector<std::string_view> prefixes = list_tracked_prefixes(index);
-  // Git reads every directory twice, so it runs only if there is something to remove.
-  std::vector<std::string> paths = list_unindexed_paths(directory.work_tree, index, prefixes);
-  paths = select_cleaned_paths(directory, mode, paths);
+GitCommand create_scoped_command(const GitDirectory& directory,
+                                 const std::vector<std::string>& arguments,
+                                 const CleanScope& scope) {
+  GitCommand command{
+      {"--literal-pathspecs", "-c", "core.fsmonitor=false", "-c", "core.untrackedCache=false"}};
+  command.arguments.insert(command.arguments.end(), arguments.begin(), arguments.end());
+  if (scope.mode != CleanMode::ignored_too) {
+    // Keeps the Git directory of a nested virtual workspace, whose working tree may be ignored.
+    command.arguments.push_back("--exclude=" + get_outer_git_directory_pattern());
+    for (const Path& path : scope.ignored_directories) {
+      command.arguments.push_back("--exclude=/" + path.string());
+    }
+  }
+  if (!scope.paths.empty()) {
+    command.arguments.emplace_back("--");
+    command.arguments.insert(command.arguments.end(), scope.paths.begin(), scope.paths.end());
+    // Git takes an absent index for an empty one.
+    command.added_environment = {"GIT_INDEX_FILE=" +
+                                 (directory.git_dir / "weir-absent-index").string()};
+  }
+  return command;
+}
+
+std::vector<std::string> list_untracked_paths(const GitDirectory& directory,
+                                              const CleanScope& scope) {
+  std::vector<std::string> arguments = {
+      "ls-files", "-z", "--others", "--directory", "--no-empty-directory", "--sparse"};
+  if (scope.mode != CleanMode::ignored_too) {
+    arguments.emplace_back("--exclude-standard");
+  }
+  return absl::StrSplit(run_git(directory, create_scoped_command(directory, arguments, scope)),
+                        '\0', absl::SkipEmpty());
+}
+
+std::vector<std::string> omit_ignored_paths(const GitDirectory& directory,
+                                            std::span<const std::string> paths, bool reads_index) {
   if (paths.empty()) {
-    return;
+    return {};
   }
-  const CleanScope scope{.mode = mode,
-                         .ignored_directories = ignored_directories,
-                         .syncs_removals = flush_mode != FlushMode::defer};
-  clean_scope(directory, cone, scope);
-  paths = list_unindexed_paths(directory.work_tree, index, prefixes);
-  std::erase_if(paths, [&](const std::string& path) { return index.find(path) != nullptr; });
-  remove_special_files(directory, cone, scope, std::move(paths));
+  Bytes input;
+  for (const std::string& path : paths) {
+    input.append("./").append(path).push_back('\0');
+  }
+  GitCommand command{.arguments = {"check-ignore", "-z", "--stdin"}, .input = input};
+  if (!reads_index) {
+    command.arguments.emplace_back("--no-index");
+  }
+  const GitResult result = try_run_git(directory, command);
+  if (result.exit_code != 0 && result.exit_code != 1) {
+    throw Error(ErrorCode::io_failure, "cannot find the ignored files: {}",
+                result.describe_errors());
+  }
+  const absl::flat_hash_set<std::string> ignored = absl::StrSplit(result.output, '\0');
+  std::vector<std::string> others;
+  std::ranges::copy_if(paths, std::back_inserter(others),
+                       [&](const std::string& path) { return !ignored.contains("./" + path); });
+  return others;
 }
 
-void remove_untracked_files(const GitDirectory& directory, CleanMode mode,
-                            std::span<const Path> ignored_directories,
-                            const git::SparseProfile& cone,
-                            std::span<const std::string> topmost_paths) {
-  std::vector<std::string> paths =
-      select_cleaned_paths(directory, mode, {topmost_paths.begin(), topmost_paths.end()});
-  if (paths.empty()) {
-    return;
+std::vector<std::string> select_unignored_paths(const GitDirectory& directory,
+                                                const std::vector<std::string>& paths,
+                                                SpecialFileAction action) {
+  const auto is_ignore_file = [](const std::string& path) {
+    return get_base_name(path) == ".gitignore";
+  };
+  for (const std::string& path : paths) {
+    if (is_ignore_file(path)) {
+      check_control_files_above(directory.work_tree, path, action);
+    }
   }
-  const bool is_scope_usable = paths.size() <= kMaxScopePathCount &&
-                               std::ranges::none_of(paths, [&](const std::string& path) {
-                                 return needs_whole_tree(directory.work_tree, cone, path);
-                               });
-  clean_scope(
-      directory, cone,
-      {mode, ignored_directories, std::span(paths).first(is_scope_usable ? paths.size() : 0)});
-  remove_special_files(directory, cone, {mode, ignored_directories}, std::move(paths));
+  std::vector<std::string> unignored_paths = omit_ignored_paths(directory, paths);
+  // Removing an untracked .gitignore exposes the directories that it hid.
+  check_control_files_below(
+      directory.work_tree,
+      std::ranges::any_of(unignored_paths, is_ignore_file) ? paths : unignored_paths, action);
+  return unignored_paths;
 }
 
-void remove_files_below_gitlink(const GitDirectory& directory, CleanMode mode,
-                                const std::string& path) {
-  const CleanScope scope{.mode = mode, .paths = {&path, 1}};
-  check_control_files_below(directory.work_tree, {path}, SpecialFileAction::remove);
-  run_git_clean(directory, scope);
-  remove_special_files(directory, {}, scope, {path});
-  fs::create_directories(directory.work_tree / path);
+void collect_special_paths(const Path& work_tree, std::string_view prefix,
+                           std::vector<std::string>& paths) {
+  std::error_code unreadable;
+  for (const fs::directory_entry& entry : fs::directory_iterator(work_tree / prefix, unreadable)) {
+    if (Path(entry.path()).string().ends_with("/.git") ||
+        !(entry.is_symlink() || entry.is_regular_file())) {
+      paths.push_back(std::string(prefix) + entry.path().filename().string());
+    }
+  }
 }
 
-std::vector<Path> list_entries_outside(const Path& root, std::span<const Path> directories) {
-  std::vector<Path> paths;
-  if (std::ranges::count(directories, Path(".")) > 0) {
-    return paths;
+std::vector<std::string_view> list_tracked_prefixes(const EncodedIndex& index) {
+  std::vector<std::string_view> prefixes =
+      list_ancestors(std::span(index.records), std::not_fn(&IndexRecord::skips_worktree));
+  if (prefixes.empty()) {
+    prefixes.emplace_back();
   }
-  for (const Path& entry : list_directory(root)) {
-    const Path name = entry.filename();
-    std::vector<Path> inner_directories;
-    for (const Path& directory : directories) {
-      if (directory.get_first_name() == name) {
-        inner_directories.push_back(directory.lexically_relative(name));
+  return prefixes;
+}
+
+std::vector<std::string> list_unindexed_paths(const Path& work_tree, const EncodedIndex& index,
+                                              std::span<const std::string_view> prefixes) {
+  std::mutex mutex;
+  std::vector<std::string> paths;
+  const auto add_path = [&](std::string_view path) {
+    const std::scoped_lock lock(mutex);
+    paths.emplace_back(path);
+  };
+  const Directory root = Directory::open_root(work_tree);
+  const auto add_unindexed_entries = [&](const Directory& directory) {
+    const std::string& prefix = directory.get_prefix();
+    const std::span<const IndexRecord> records = find_records_below(index.records, prefix);
+    const auto get_relative_path = [&](const IndexRecord& record) {
+      return record.get_path().substr(prefix.size());
+    };
+    for (const std::string& name : directory.list_names()) {
+      const auto record = std::ranges::lower_bound(records, name, {}, get_relative_path);
+      if (record != records.end() && get_relative_path(*record) == name
+              ? record->skips_worktree()
+              : prefix + name != ".git" &&
+                    !std::ranges::binary_search(prefixes, prefix + name + '/', std::greater<>())) {
+        add_path(prefix + name);
       }
     }
-    if (inner_directories.empty() || get_entry_type(entry) != FileType::directory) {
-      paths.push_back(name);
-      continue;
+  };
+  const size_t thread_count = choose_thread_count(index.records.size(), kListedFilesPerThread);
+  run_on_threads(prefixes.size(), thread_count, [&](size_t prefix_index) {
+    const std::string_view path = strip_trailing_slash(prefixes[prefix_index]);
+    try {
+      if (const std::optional<Directory> directory = root.open_below(prefixes[prefix_index])) {
+        add_unindexed_entries(*directory);
+      } else if (root.get_status_below(path)) {
+        add_path(path);
+      }
+    } catch (const Error&) {
+      add_path(path);
     }
-    for (const Path& path : list_entries_outside(entry, inner_directories)) {
-      paths.push_back(name / path);
-    }
-  }
+  });
   return paths;
-}
-
-void make_directories_writable(const Path& root) {
-  if (try_get_entry_type(root) != FileType::directory) {
-    return;
-  }
-  grant_owner_access(root);
-  std::error_code error;
-  for (fs::recursive_directory_iterator entry(root, error); entry != end(entry);
-       entry.increment(error)) {
-    grant_owner_access(entry->path());
-  }
 }
 
 }  // namespace weir::client

@@ -5,10 +5,9 @@
 #include <span>
 #include <vector>
 
-#include "client/store/flush_marker.h"
+#include "client/store/git_command.h"
 #include "client/store/git_directory.h"
 #include "client/workspace/attributes/control_files.h"
-#include "git/sparse_profile.h"
 
 namespace weir::client {
 
@@ -28,34 +27,50 @@ std::vector<std::string> list_untracked_paths(const GitDirectory& directory,
 std::vector<std::string> list_unreadable_directories(const GitDirectory& directory,
                                                      const EncodedIndex& index);
 
-// `mode` is not `none`. The removals are durable, unless `flush_mode` leaves them to the flusher.
-// `ignored_directories` count as ignored, whatever a .gitignore says. Throws io_failure.
-void remove_untracked_files(const GitDirectory& directory, CleanMode mode,
-                            const git::SparseProfile& cone, const EncodedIndex& index,
-                            FlushMode flush_mode = FlushMode::wait,
-                            std::span<const Path> ignored_directories = {});
-
-// The same, for a caller that knows the topmost paths that hold no tracked file, ignored or not.
-// It then usually reads no other directory, and not the index.
-void remove_untracked_files(const GitDirectory& directory, CleanMode mode,
-                            std::span<const Path> ignored_directories,
-                            const git::SparseProfile& cone,
-                            std::span<const std::string> topmost_paths);
-
-// The same for the directory `path` of a submodule that has no .git, by the ignore rules of
-// `directory`. The directory itself stays.
-void remove_files_below_gitlink(const GitDirectory& directory, CleanMode mode,
-                                const std::string& path);
-
-// Returns the topmost entries below `root`, relative to it, that are neither one of `directories`
-// nor a directory above one. "." in `directories` is `root`. It follows no symbolic link.
-std::vector<Path> list_entries_outside(const Path& root, std::span<const Path> directories);
-
-// Lets the owner remove everything below `root`. It follows no symbolic link, and ignores errors.
-void make_directories_writable(const Path& root);
-
 // Examines the control files of each directory that `index` checks out, or that is not ignored.
 void check_all_control_files(const GitDirectory& directory, const EncodedIndex& index,
                              SpecialFileAction action);
+
+// The rest are the queries from which clean.h builds the removal.
+
+struct CleanScope {
+  CleanMode mode = CleanMode::untracked;
+  std::span<const Path> ignored_directories;
+  // They hold no tracked file. If there is none, the scope is the whole working tree.
+  std::span<const std::string> paths;
+  bool syncs_removals = true;
+};
+
+// Returns `git ls-files` or `git clean` with `arguments`, limited to `scope`. Neither command then
+// trusts a cache to say that a directory is unchanged.
+GitCommand create_scoped_command(const GitDirectory& directory,
+                                 const std::vector<std::string>& arguments,
+                                 const CleanScope& scope);
+
+std::vector<std::string> list_untracked_paths(const GitDirectory& directory,
+                                              const CleanScope& scope);
+
+// `reads_index` applies the .gitignore files outside the cone. No path is then in a submodule.
+std::vector<std::string> omit_ignored_paths(const GitDirectory& directory,
+                                            std::span<const std::string> paths,
+                                            bool reads_index = false);
+
+// Returns those of the untracked `paths` that are not ignored. Git can then read the ignore rules
+// at and below them.
+std::vector<std::string> select_unignored_paths(const GitDirectory& directory,
+                                                const std::vector<std::string>& paths,
+                                                SpecialFileAction action);
+
+// Adds the subdirectories of `prefix`, and the entries that Git never lists.
+void collect_special_paths(const Path& work_tree, std::string_view prefix,
+                           std::vector<std::string>& paths);
+
+// Returns the root and the directories of the checked-out files. They point into `index`.
+std::vector<std::string_view> list_tracked_prefixes(const EncodedIndex& index);
+
+// Returns the entries of the tracked directories `prefixes` that are not checked out from `index`,
+// and the directories that cannot be read.
+std::vector<std::string> list_unindexed_paths(const Path& work_tree, const EncodedIndex& index,
+                                              std::span<const std::string_view> prefixes);
 
 }  // namespace weir::client
