@@ -66,6 +66,7 @@ later one supersedes says so at its top.
 - [Hosts serve each other](swarm.md)
 - [One request for each source, and a simulation of 10,000 hosts](piece-scheduler.md)
 - [The download of a lone agent, and a slow first host](lone-download.md)
+- [The storm on 100 and on 500 machines](fleet-size.md)
 - [Sites: one declaration in place of a setting on every host](sites.md)
 - [Each byte crosses an office's link once, and a cut-off office still reads](offices.md)
 - [An independent test of offices, `resume`, the barrier and backups](check-offices.md)
