@@ -13,7 +13,7 @@ On two-core VMs, with one site declared, `--agent` workspaces and TLS. The ratio
 | 200 agents: within 2 times the floor's | [5.4, 5.8 and 5.6 s: 1.50, 1.46 and 1.81 times](storm-table.md#with-direct-io-larger-tls-writes-and-a-new-order-of-admission) | Met |
 | The same with default workspaces | [5.5 s: 1.42 times](storm-table.md#200-machines), once | Met |
 | 200 agents: 25 times faster than Git's 112 s | [19 times](storm-table.md#with-direct-io-larger-tls-writes-and-a-new-order-of-admission), with Git on other VMs | **Missed**: it needs 4.5 s, and [the files wait for the last byte](lone-download.md#what-stands-in-the-way) |
-| 500 machines within 1.25 times 100 | | Not run |
+| 500 machines within 1.25 times 100 | [496 machines: 1.34, 1.29 and 1.11 times](fleet-size.md#result). The floor: 1.19, 1.24 and 1.15 | **Missed** in two of three: slow VMs, and 0.45 s of handshakes at the one tracker |
 | `art` on 200 machines: within 2 times the floor's | [38 s: 1.42 times](storm-table.md#200-machines), once. The floor had more uncached bases | Met |
 | A voter loses power, and a tenth of the hosts fail: no healthy sync fails, and p99 grows by at most 30% | [None failed](storm-table.md#200-machines). 3,000 agents: 95 s against 113. 200 agents: 9.0 s against 8.0 and 7.3, on other merges | Met with a paused voter; not run with a power loss. In the simulation [a lost tracker or a slow first host](piece-scheduler.md#faults-from-the-start-in-a-small-site) costs more |
 | No site: p99 within 1.2 times the links' limit | [209 s: 1.24 times](storm-table.md#with-direct-io-larger-tls-writes-and-a-new-order-of-admission), once | **Missed**: two of the three voters sent 403 and 434 MB/s, where the limit assumes 575 |
