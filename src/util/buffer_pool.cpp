@@ -13,8 +13,8 @@ struct BufferPool::State {
   uint64_t free_capacity_bytes;
 };
 
-struct BufferPool::Loan {
-  explicit Loan(std::shared_ptr<State> pool_state) : state(std::move(pool_state)) {
+struct BufferPool::Lease {
+  explicit Lease(std::shared_ptr<State> pool_state) : state(std::move(pool_state)) {
     const std::scoped_lock lock(state->mutex);
     if (state->unused_buffers.empty()) {
       node.emplace_back();
@@ -25,9 +25,9 @@ struct BufferPool::Loan {
     node.front().clear();
   }
 
-  Loan(Loan&&) = delete;
+  Lease(Lease&&) = delete;
 
-  ~Loan() {
+  ~Lease() {
     const std::scoped_lock lock(state->mutex);
     if (node.front().capacity() <= state->free_capacity_bytes) {
       state->free_capacity_bytes -= node.front().capacity();
@@ -43,8 +43,8 @@ BufferPool::BufferPool(uint64_t max_unused_bytes)
     : state_(std::make_shared<State>(max_unused_bytes)) {}
 
 std::shared_ptr<Bytes> BufferPool::take_buffer() {
-  const auto loan = std::make_shared<Loan>(state_);
-  return {loan, &loan->node.front()};
+  const auto lease = std::make_shared<Lease>(state_);
+  return {lease, &lease->node.front()};
 }
 
 }  // namespace weir

@@ -18,7 +18,7 @@ class BufferPool {
 
  private:
   struct State;
-  struct Loan;
+  struct Lease;
 
   const std::shared_ptr<State> state_;
 };

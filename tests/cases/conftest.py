@@ -14,8 +14,11 @@ HOLDER_KEY = pytest.StashKey[subprocess.Popen]()
 
 # No worker starts a test before each has reported the end of its collection.
 @pytest.hookimpl(tryfirst=True)
-def pytest_collection_finish(session):
-    needs_namespace = any("namespace_command" in item.fixturenames for item in session.items)
+def pytest_collection_finish(session: pytest.Session) -> None:
+    needs_namespace = any(
+        isinstance(item, pytest.Function) and "namespace_command" in item.fixturenames
+        for item in session.items
+    )
     if needs_namespace and os.environ.get("WEIR_TEST_MOUNTS"):
         # `cat` ends with this process, which has the other end of its input.
         command = ["unshare", "--mount", "sh", "-c", "echo && exec cat"]
@@ -25,7 +28,7 @@ def pytest_collection_finish(session):
 
 
 @pytest.fixture
-def namespace_command(pytestconfig):
+def namespace_command(pytestconfig: pytest.Config) -> list[str]:
     """The start of a command that runs in that namespace, in the root of the project."""
     holder_pid = pytestconfig.stash[HOLDER_KEY].pid
     return ["nsenter", f"--target={holder_pid}", "--mount", f"--wdns={pytestconfig.rootpath}"]

@@ -237,7 +237,7 @@ HydrateResult fetch_versions(LocalRepository& repository, ObjectFetcher& fetcher
   if (std::ranges::adjacent_find(paths) == paths.end()) {
     return {};
   }
-  std::vector<RequestedBlob> blobs;
+  std::vector<RequestedObject> blobs;
   for (const git::ObjectId& id : absent.blobs | std::views::values) {
     blobs.push_back({id});
   }

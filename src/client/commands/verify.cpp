@@ -108,7 +108,7 @@ class ObjectVerifier {
     std::erase_if(request.blobs, [&](const auto& tree) { return foreign_trees.contains(tree.id); });
     if (has_all_trees && problems_.empty() && !request.blobs.empty()) {
       std::vector<git::ObjectId> ids(request.blobs.size());
-      std::ranges::transform(request.blobs, ids.begin(), &RequestedBlob::id);
+      std::ranges::transform(request.blobs, ids.begin(), &RequestedObject::id);
       fetcher.fetch_trees(std::move(ids));
     }
   }

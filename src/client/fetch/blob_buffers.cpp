@@ -29,7 +29,7 @@ void LongBlobBuffers::release_unused() {
   unused_.clear();
 }
 
-LongBlobBuffers::Loan::~Loan() {
+LongBlobBuffers::Lease::~Lease() {
   if (own_buffers_) {
     const std::scoped_lock lock(pool_.mutex_);
     pool_.unused_.push_back(std::exchange(buffers_, std::move(*own_buffers_)));
@@ -38,7 +38,7 @@ LongBlobBuffers::Loan::~Loan() {
   }
 }
 
-void LongBlobBuffers::Loan::prepare_buffers(uint64_t byte_count) {
+void LongBlobBuffers::Lease::prepare_buffers(uint64_t byte_count) {
   if (own_buffers_ || byte_count < kMinBlobBytes) {
     return;
   }

@@ -27,12 +27,12 @@ class LongBlobBuffers {
 
   // Exchanges a thread's buffers for shared ones until it is destroyed. Views into the thread's
   // buffers stay valid. A thread has one at a time.
-  class Loan {
+  class Lease {
    public:
     // The arguments must outlive it.
-    Loan(LongBlobBuffers& pool, BlobBuffers& buffers) : pool_(pool), buffers_(buffers) {}
-    Loan(Loan&&) = delete;
-    ~Loan();
+    Lease(LongBlobBuffers& pool, BlobBuffers& buffers) : pool_(pool), buffers_(buffers) {}
+    Lease(Lease&&) = delete;
+    ~Lease();
 
     // Waits for shared buffers if `byte_count` needs them and it has none yet.
     void prepare_buffers(uint64_t byte_count);

@@ -15,11 +15,11 @@ namespace weir::client {
 
 class ObjectStore;
 
-using RequestedBlob = wire::RequestedObject;
+using wire::RequestedObject;
 
 struct BlobRequest {
   // The blobs that the client lacks. An id may repeat; it is delivered once, under its first index.
-  std::vector<RequestedBlob> blobs;
+  std::vector<RequestedObject> blobs;
   // The checkout that `blobs` were computed from, if any. It lets the server answer with bundles.
   // It never changes the result.
   std::optional<wire::CheckoutRequest> checkout;

@@ -55,8 +55,8 @@ BlobTransfer::BlobTransfer(FetchContext& context, const ObjectStore* store,
   reset_spool();
 }
 
-RequestedBlob BlobTransfer::describe_blob(size_t index) const {
-  RequestedBlob blob = requested_.get_blob(index);
+RequestedObject BlobTransfer::describe_blob(size_t index) const {
+  RequestedObject blob = requested_.get_blob(index);
   if (blob.base_id && (!allows_deltas() || requested_.is_delta_rejected(index) ||
                        (store_ != nullptr && !store_->contains(*blob.base_id)))) {
     blob.base_id.reset();
@@ -274,7 +274,7 @@ void BlobTransfer::reset_spool() {
 }
 
 LargeBlobRequest BlobTransfer::describe_large_blob(const RequestedBlobs::LargeBlob& blob) {
-  const RequestedBlob& requested = requested_.get_blob(blob.index);
+  const RequestedObject& requested = requested_.get_blob(blob.index);
   return {.blob = {.id = requested.id, .size = blob.size},
           .base_id = requested.base_id,
           .trusts_base_file = [this, blob] { return consumer_.trusts_base_file(blob.index); },

@@ -37,7 +37,7 @@ class BlobTransfer {
   bool is_staging() const { return is_staging_; }
   bool allows_deltas() const { return read_base_ != nullptr; }
   // The blob `index` as a node is asked for it: without a base that this transfer cannot use.
-  RequestedBlob describe_blob(size_t index) const;
+  RequestedObject describe_blob(size_t index) const;
 
   // Calls `download` in parallel for each index below `count`. The large blobs that are known by
   // now take longest, so they start first. `context` is the one that `download` uses.

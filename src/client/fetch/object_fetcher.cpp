@@ -148,20 +148,20 @@ RemoteStatistics ObjectFetcher::get_remote_statistics() const {
   return contexts_.empty() ? RemoteStatistics() : contexts_.back().get_statistics();
 }
 
-std::vector<MissingObject> ObjectFetcher::fetch_objects(std::vector<RequestedBlob> objects,
+std::vector<MissingObject> ObjectFetcher::fetch_objects(std::vector<RequestedObject> objects,
                                                         const std::stop_token& stop_token) {
-  std::erase_if(objects, [&](const RequestedBlob& object) {
+  std::erase_if(objects, [&](const RequestedObject& object) {
     return repository_.get_objects().contains(object.id);
   });
-  return batcher_.send_requests(objects, stop_token, [&](const std::vector<RequestedBlob>& batch) {
-    return fetch_batch(batch, stop_token);
-  });
+  return batcher_.send_requests(
+      objects, stop_token,
+      [&](const std::vector<RequestedObject>& batch) { return fetch_batch(batch, stop_token); });
 }
 
-std::vector<MissingObject> ObjectFetcher::fetch_batch(std::vector<RequestedBlob> objects,
+std::vector<MissingObject> ObjectFetcher::fetch_batch(std::vector<RequestedObject> objects,
                                                       const std::stop_token& stop_token) {
   ObjectStore& store = repository_.get_objects();
-  const auto is_stored = [&](const RequestedBlob& object) { return store.contains(object.id); };
+  const auto is_stored = [&](const RequestedObject& object) { return store.contains(object.id); };
   store.refresh();  // Another batch or process may have fetched some since they were missed.
   std::erase_if(objects, is_stored);
   if (objects.empty()) {
@@ -174,7 +174,7 @@ std::vector<MissingObject> ObjectFetcher::fetch_batch(std::vector<RequestedBlob>
   std::erase_if(objects, is_stored);
   std::ranges::sort(missing, {}, &MissingObject::id);
   CommitRequest commits;
-  for (const RequestedBlob& object : objects) {
+  for (const RequestedObject& object : objects) {
     if (!std::ranges::binary_search(missing, object.id, {}, &MissingObject::id)) {
       commits.wants.push_back(object.id);
     }
@@ -218,13 +218,13 @@ std::unique_ptr<StagedFetch> ObjectFetcher::stage_blobs(BlobRequest request,
 }
 
 std::vector<git::ObjectId> ObjectFetcher::fetch_blob_versions(
-    std::span<const RequestedBlob> blobs) {
+    std::span<const RequestedObject> blobs) {
   std::vector<git::ObjectId> stored;
   while (!blobs.empty()) {
     wire::HistoryRequest request{.algorithm = repository_.get_algorithm()};
     const size_t count = std::min(blobs.size(), kMaxWantsPerPlan);
     std::ranges::transform(blobs.first(count), std::back_inserter(request.wants),
-                           &RequestedBlob::id);
+                           &RequestedObject::id);
     blobs = blobs.subspan(count);
     try {
       download_reachable_objects(get_context(), repository_.get_objects(), request, progress_);

@@ -63,7 +63,7 @@ class ObjectFetcher {
 
   // Fetches those of `objects` that are absent: a blob or a tree alone, a commit or a tag with its
   // history. Concurrent calls share requests. Returns the objects that the remote lacks.
-  std::vector<MissingObject> fetch_objects(std::vector<RequestedBlob> objects,
+  std::vector<MissingObject> fetch_objects(std::vector<RequestedObject> objects,
                                            const std::stop_token& stop_token = {});
   // These two do the same for one object, and throw expired or not_found.
   void fetch_object(const git::ObjectId& id, const std::stop_token& stop_token = {});
@@ -78,7 +78,7 @@ class ObjectFetcher {
   std::unique_ptr<StagedFetch> stage_blobs(BlobRequest request, BlobConsumer& consumer);
   // For many versions of the same files: they arrive and stay as deltas of each other. Returns the
   // ids that it stored, which are none of a batch if the remote lacks one of its blobs.
-  std::vector<git::ObjectId> fetch_blob_versions(std::span<const RequestedBlob> blobs);
+  std::vector<git::ObjectId> fetch_blob_versions(std::span<const RequestedObject> blobs);
   // Fetches commits with their history, under the repository's filter. Returns the number of
   // objects. Throws expired or not_found if the remote lacks a want.
   uint64_t fetch_commits(const CommitRequest& request, const std::stop_token& stop_token = {});
@@ -91,14 +91,14 @@ class ObjectFetcher {
  private:
   FetchContext create_context(const LocalRepository& configured_repository);
   void reload_settings();
-  std::vector<MissingObject> fetch_batch(std::vector<RequestedBlob> objects,
+  std::vector<MissingObject> fetch_batch(std::vector<RequestedObject> objects,
                                          const std::stop_token& stop_token);
 
   LocalRepository& repository_;
   Progress& progress_;
   Milliseconds max_retry_timeout_ = Milliseconds::max();
   bool updates_node_file_ = true;
-  RequestBatcher<RequestedBlob, MissingObject> batcher_;
+  RequestBatcher<RequestedObject, MissingObject> batcher_;
   std::mutex merge_mutex_;
 
   mutable std::mutex context_mutex_;

@@ -32,15 +32,15 @@ git::EntryHeader parse_header(const git::ObjectId& id, ByteView entry) {
   return parse_received([&] { return git::parse_entry_header(id.get_algorithm(), entry); });
 }
 
-// Returns the content or the delta, which may point into `buffers`. `loan` is for those. A whole
+// Returns the content or the delta, which may point into `buffers`. `lease` is for those. A whole
 // object goes to `buffers.base`, which it does not need otherwise, so that `inflated` stays short.
 ByteView inflate_received(const ReceivedEntry& entry, BlobBuffers& buffers,
-                          LongBlobBuffers::Loan& loan) {
+                          LongBlobBuffers::Lease& lease) {
   if (entry.is_bare_delta) {
     return entry.bytes;
   }
   const git::EntryHeader header = parse_header(entry.id, entry.bytes);
-  loan.prepare_buffers(header.inflated_size);
+  lease.prepare_buffers(header.inflated_size);
   Bytes& buffer = header.is_delta() ? buffers.inflated : buffers.base;
   const auto [inflated, entry_size] =
       parse_received([&] { return inflate_entry(entry.bytes, header, buffer); });
@@ -155,16 +155,16 @@ void RecordReceiver::receive_record(const wire::Record& record, Buffers& buffers
 }
 
 void RecordReceiver::receive_entry(size_t index, const ReceivedEntry& entry, Buffers& buffers) {
-  LongBlobBuffers::Loan loan(long_buffers_, buffers);
-  const ByteView inflated = inflate_received(entry, buffers, loan);
+  LongBlobBuffers::Lease lease(long_buffers_, buffers);
+  const ByteView inflated = inflate_received(entry, buffers, lease);
   if (entry.is_bare_delta) {
-    receive_delta(index, {*entry.base_id, inflated}, buffers, loan);
+    receive_delta(index, {*entry.base_id, inflated}, buffers, lease);
     return;
   }
   const git::EntryHeader header = parse_header(entry.id, entry.bytes);
   if (header.is_delta()) {
     receive_delta(index, {header.base_id, inflated, entry.bytes.substr(header.encoded_size)},
-                  buffers, loan);
+                  buffers, lease);
   } else {
     receive_whole(index, header.get_object_type(), inflated, entry.bytes, buffers.run);
   }
@@ -173,12 +173,12 @@ void RecordReceiver::receive_entry(size_t index, const ReceivedEntry& entry, Buf
 // The intermediate versions are neither built nor hashed, and a pack gets one delta.
 void RecordReceiver::receive_composed(size_t index, size_t entry_count, ChainReader read_entry,
                                       Buffers& buffers) {
-  LongBlobBuffers::Loan loan(long_buffers_, buffers);
-  Bytes delta(inflate_received(read_entry(0), buffers, loan));
+  LongBlobBuffers::Lease lease(long_buffers_, buffers);
+  Bytes delta(inflate_received(read_entry(0), buffers, lease));
   ReceivedEntry entry;
   for (size_t depth = 1; depth < entry_count; ++depth) {
     entry = read_entry(depth);
-    const ByteView inflated = inflate_received(entry, buffers, loan);
+    const ByteView inflated = inflate_received(entry, buffers, lease);
     if (!entry.base_id) {
       parse_received([&] { git::apply_delta(inflated, delta, buffers.result); });
       receive_whole(index, git::ObjectType::blob, buffers.result, {}, buffers.run);
@@ -186,7 +186,7 @@ void RecordReceiver::receive_composed(size_t index, size_t entry_count, ChainRea
     }
     delta = parse_received([&] { return git::compose_deltas(inflated, delta); });
   }
-  receive_delta(index, {entry.base_id.value(), delta}, buffers, loan);
+  receive_delta(index, {entry.base_id.value(), delta}, buffers, lease);
 }
 
 void RecordReceiver::receive_whole(size_t index, git::ObjectType type, ByteView content,
@@ -211,7 +211,7 @@ void RecordReceiver::receive_whole(size_t index, git::ObjectType type, ByteView 
 }
 
 void RecordReceiver::receive_delta(size_t index, const Delta& delta, Buffers& buffers,
-                                   LongBlobBuffers::Loan& loan) {
+                                   LongBlobBuffers::Lease& lease) {
   const git::ObjectId& id = requested_.get_blob(index).id;
   const git::ObjectId& base_id = delta.base_id;
   const absl::Cleanup release_base = [&] { consumer_.release_base(); };
@@ -219,7 +219,7 @@ void RecordReceiver::receive_delta(size_t index, const Delta& delta, Buffers& bu
   const auto try_apply = [&](absl::FunctionRef<std::optional<Base>()> read_base) {
     try {
       const git::DeltaSizes sizes = git::parse_delta_sizes(delta.instructions);
-      loan.prepare_buffers(std::max(sizes.base_size, sizes.result_size));
+      lease.prepare_buffers(std::max(sizes.base_size, sizes.result_size));
       base = read_base();
       if (base) {
         git::apply_delta(base->content, delta.instructions, buffers.result);

@@ -72,7 +72,7 @@ class RecordReceiver {
   void receive_whole(size_t index, git::ObjectType type, ByteView content, ByteView entry,
                      EntryRun& run);
   void receive_delta(size_t index, const Delta& delta, Buffers& buffers,
-                     LongBlobBuffers::Loan& loan);
+                     LongBlobBuffers::Lease& lease);
   std::optional<Base> read_consumer_base(size_t index, const git::ObjectId& id,
                                          Bytes& buffer) const;
   std::optional<Base> read_stored_base(const git::ObjectId& id, Bytes& buffer) const;

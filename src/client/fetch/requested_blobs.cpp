@@ -4,7 +4,7 @@
 
 namespace weir::client {
 
-RequestedBlobs::RequestedBlobs(const std::vector<RequestedBlob>& blobs)
+RequestedBlobs::RequestedBlobs(const std::vector<RequestedObject>& blobs)
     : blobs_(blobs), indexes_(0, {{&blobs}}, {{&blobs}}), states_(blobs.size()) {
   indexes_.reserve(blobs.size());
   for (size_t index = 0; index < blobs.size(); ++index) {

@@ -18,12 +18,12 @@ class RequestedBlobs {
   };
 
   // `blobs` must outlive this object. An index is the first position of an id in `blobs`.
-  explicit RequestedBlobs(const std::vector<RequestedBlob>& blobs);
+  explicit RequestedBlobs(const std::vector<RequestedObject>& blobs);
 
   size_t get_distinct_count() const { return indexes_.size(); }
   // Without those that are known to need no entry in a pack of small blobs.
   size_t count_small_blobs() const { return indexes_.size() - unpacked_count_; }
-  const RequestedBlob& get_blob(size_t index) const { return blobs_[index]; }
+  const RequestedObject& get_blob(size_t index) const { return blobs_[index]; }
   bool contains(const git::ObjectId& id) const { return indexes_.contains(id); }
 
   bool is_pending(size_t index) const { return states_[index] != State::resolved; }
@@ -58,10 +58,10 @@ class RequestedBlobs {
   struct GetBlobId {
     const git::ObjectId& operator()(size_t index) const { return (*blobs)[index].id; }
 
-    const std::vector<RequestedBlob>* blobs;
+    const std::vector<RequestedObject>* blobs;
   };
 
-  const std::vector<RequestedBlob>& blobs_;
+  const std::vector<RequestedObject>& blobs_;
   HandleSet<size_t, GetBlobId> indexes_;
   std::vector<std::atomic<State>> states_;  // A repeated id is resolved from the start.
   std::atomic<size_t> unpacked_count_ = 0;

@@ -50,7 +50,7 @@ void FollowedBlobs::fetch_blobs(FetchContext& context, BlobRequest request, Blob
   ObjectStore objects = open_objects();
   const size_t planned_count = request.blobs.size();
   std::erase_if(request.blobs,
-                [&](const RequestedBlob& blob) { return objects.contains(blob.id); });
+                [&](const RequestedObject& blob) { return objects.contains(blob.id); });
   if (2 * request.blobs.size() < planned_count) {
     request.checkout.reset();  // Its bundles would mostly repeat earlier rounds.
   }
@@ -117,7 +117,7 @@ BlobRequest plan_followed_blobs(const git::ObjectSource& trees, const git::Spars
   }
   // The files that enter the cone are needed even if they have not changed.
   absl::flat_hash_set<git::ObjectId> planned_ids;
-  for (const RequestedBlob& blob : request.blobs) {
+  for (const RequestedObject& blob : request.blobs) {
     planned_ids.insert(blob.id);
   }
   const git::ObjectId empty_tree(target_tree.get_algorithm());

@@ -94,7 +94,7 @@ class FollowRound final : private git::ObjectSource {
     std::vector<BlobRequest> requests;
     absl::flat_hash_set<git::ObjectId> needed_ids;
     for (const wire::Ref& ref : refs) {
-      for (const RequestedBlob& blob :
+      for (const RequestedObject& blob :
            requests.emplace_back(plan_blobs(head_, sparse_.cone, ref.id)).blobs) {
         needed_ids.insert(blob.id);
       }
@@ -250,7 +250,7 @@ class FollowRound final : private git::ObjectSource {
     std::erase_if(added_directories, [&](const std::string& directory) {
       return sparse_.cone.get_coverage(directory) == git::Coverage::full;
     });
-    std::vector<RequestedBlob> large_blobs;
+    std::vector<RequestedObject> large_blobs;
     run_transfer([&] {
       large_blobs =
           pieces_.fetch_pieces(follower_.context_, ref.name, request, added_directories, throttle_);

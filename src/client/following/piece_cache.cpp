@@ -47,7 +47,7 @@ std::string get_piece_name(const RemoteRequest& request) {
 PieceCache::PieceCache(const Path& followed_directory)
     : directory_(followed_directory / kFollowedPieceDirectoryName) {}
 
-std::vector<RequestedBlob> PieceCache::fetch_pieces(
+std::vector<RequestedObject> PieceCache::fetch_pieces(
     FetchContext& context, std::string_view ref_name, const BlobRequest& request,
     const std::vector<std::string>& added_directories, FollowThrottle& throttle) {
   if (is_mostly_followed(ref_name, request)) {
@@ -73,8 +73,8 @@ std::vector<RequestedBlob> PieceCache::fetch_pieces(
     excluded_sizes.emplace(blob.id, blob.size);
   }
   proto::FollowedPieceList list;
-  std::vector<RequestedBlob> large_blobs;
-  for (const RequestedBlob& blob : request.blobs) {
+  std::vector<RequestedObject> large_blobs;
+  for (const RequestedObject& blob : request.blobs) {
     const auto excluded = excluded_sizes.extract(blob.id);
     if (excluded && excluded.mapped() >= wire::kLargeBlobBytes) {
       large_blobs.push_back({blob.id});
@@ -143,7 +143,7 @@ void PieceCache::remove_unused_pieces(std::span<const wire::Ref> refs,
 bool PieceCache::is_mostly_followed(std::string_view ref_name, const BlobRequest& request) const {
   const git::ObjectId base_tree = request.checkout->base_tree.value_or(git::ObjectId());
   absl::flat_hash_set<uint64_t> missing_hashes;
-  for (const RequestedBlob& blob : request.blobs) {
+  for (const RequestedObject& blob : request.blobs) {
     missing_hashes.insert(compute_checksum(blob.id.get_bytes()));
   }
   const size_t needed_count = missing_hashes.size();

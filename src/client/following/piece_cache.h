@@ -13,10 +13,10 @@ class PieceCache {
   // Replaces the list for `ref_name` with the pieces for `request`, which has a checkout, and
   // downloads those that are absent. `added_directories` enter the cone with that checkout.
   // Returns the blobs that no piece holds.
-  std::vector<RequestedBlob> fetch_pieces(FetchContext& context, std::string_view ref_name,
-                                          const BlobRequest& request,
-                                          const std::vector<std::string>& added_directories,
-                                          FollowThrottle& throttle);
+  std::vector<RequestedObject> fetch_pieces(FetchContext& context, std::string_view ref_name,
+                                            const BlobRequest& request,
+                                            const std::vector<std::string>& added_directories,
+                                            FollowThrottle& throttle);
 
   // Removes the lists of refs other than `refs` that are from before `min_unix_time` or not for
   // `base_tree`, and then the pieces that no list names.

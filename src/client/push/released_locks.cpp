@@ -320,9 +320,9 @@ Locations find_unsent_edits(LocalRepository& repository, ObjectFetcher& fetcher,
 }
 
 // Returns those of `edited_paths` whose locks the push would release.
-Paths list_endangered_paths(LocalRepository& repository, ObjectFetcher& fetcher,
-                            const PushOptions& options, const Paths& edited_paths,
-                            std::span<const RefPush> refs) {
+Paths list_released_edited_paths(LocalRepository& repository, ObjectFetcher& fetcher,
+                                 const PushOptions& options, const Paths& edited_paths,
+                                 std::span<const RefPush> refs) {
   Paths paths = list_named_paths(options);
   std::erase_if(paths, [&](const std::string& path) { return !edited_paths.contains(path); });
   for (const RefPush& ref : refs) {
@@ -386,17 +386,17 @@ UnlockCheck reject_unlock_of_edited_files(ObjectFetcher& fetcher, const PushOpti
        find_unsent_edits(repository, fetcher, check.held_paths, refs, CopySearch::skip)) {
     check.edited_paths.insert(path);
   }
-  const Paths endangered_paths =
+  const Paths released_edited_paths =
       check.edited_paths.empty()
           ? Paths()
-          : list_endangered_paths(repository, fetcher, options, check.edited_paths, refs);
-  if (endangered_paths.empty()) {
+          : list_released_edited_paths(repository, fetcher, options, check.edited_paths, refs);
+  if (released_edited_paths.empty()) {
     return check;
   }
   const Locations locations =
-      find_unsent_edits(repository, fetcher, endangered_paths, refs, CopySearch::run);
+      find_unsent_edits(repository, fetcher, released_edited_paths, refs, CopySearch::run);
   std::erase_if(check.edited_paths, [&](const std::string& path) {
-    return endangered_paths.contains(path) && !locations.contains(path);
+    return released_edited_paths.contains(path) && !locations.contains(path);
   });
   if (!locations.empty()) {
     const auto& [path, location] = *locations.begin();

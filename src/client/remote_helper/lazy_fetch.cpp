@@ -58,7 +58,7 @@ wire::PrefetchPlan request_plan(LocalRepository& repository, ObjectFetcher& fetc
 uint64_t prefetch_blobs(LocalRepository& repository, ObjectFetcher& fetcher,
                         const std::vector<wire::PredictedBlob>& blobs, uint64_t allowed_bytes,
                         Bytes& withheld_ids) {
-  std::vector<RequestedBlob> absent;
+  std::vector<RequestedObject> absent;
   uint64_t cost_bytes = 0;
   for (const wire::PredictedBlob& blob : blobs) {
     if (repository.get_objects().contains(blob.id)) {
@@ -139,7 +139,7 @@ void fetch_requested_blobs(LocalRepository& repository, ObjectFetcher& fetcher,
   if (request.blobs.size() > kMaxWantsForPrefetch) {
     fetcher.fetch_blob_versions(request.blobs);
     std::erase_if(request.blobs,
-                  [&](const RequestedBlob& blob) { return objects.contains(blob.id); });
+                  [&](const RequestedObject& blob) { return objects.contains(blob.id); });
   }
   BlobConsumer ignore_content;
   const BlobFetchResult result = fetcher.fetch_blobs(request, ignore_content);

@@ -26,7 +26,7 @@ bool may_convert(std::string_view text) {
 }
 
 void fetch_all(ObjectFetcher& fetcher, std::ranges::range auto&& ids) {
-  std::vector<RequestedBlob> blobs;
+  std::vector<RequestedObject> blobs;
   blobs.reserve(std::ranges::size(ids));
   for (const git::ObjectId& id : ids) {
     blobs.push_back({id});

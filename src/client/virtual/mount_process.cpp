@@ -123,7 +123,7 @@ class Mount {
         files_, [this] { return workspace_.locate().work_tree; }, location.name,
         tracks_opens ? OpenTracking::requests : OpenTracking::none);
     control_file_system_.mount(location.name);
-    rescue_hidden_files();
+    recover_hidden_files();
     if (checkout.generation() > 0) {
       prefetcher_.start_checkout({SelectedTree::decode(checkout.selection())});
     }
@@ -170,7 +170,7 @@ class Mount {
     });
     server_.add_handler(kOfferTokenMethod, [this](ByteView offer, const std::stop_token& token) {
       wait_for_exit_if_daemon_died(token);
-      rescue_hidden_files();
+      recover_hidden_files();
       return Bytes(accept_token_offer(offer) ? "new" : "");
     });
     add(kSwitchTreeMethod, [this](ByteView body) {
@@ -238,9 +238,9 @@ class Mount {
   }
 
   // After a failure, as on a full disk, the files stay where they are until the next call.
-  void rescue_hidden_files() const {
+  void recover_hidden_files() const {
     try {
-      workspace_.rescue_hidden_files();
+      workspace_.recover_hidden_files();
     } catch (const std::exception& error) {
       spdlog::warn("{}", error.what());
     }

@@ -14,7 +14,7 @@ namespace weir::client {
 // The calls on the socket VirtualStatePaths::socket. virtual.proto has their messages.
 inline constexpr char kMountStatusMethod[] = "status";  // Returns a MountStatus.
 // Takes a result of encode_token_offer(). The response is empty unless that is a new one. Each
-// command begins with it, so it also rescues the files that the mount hides.
+// command begins with it, so it also recovers the files that the mount hides.
 inline constexpr char kOfferTokenMethod[] = "offer-token";
 inline constexpr char kSwitchTreeMethod[] = "switch";  // Takes a SwitchRequest.
 inline constexpr char kFinishHeadMoveMethod[] = "finish-head-move";

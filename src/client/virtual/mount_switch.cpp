@@ -252,7 +252,7 @@ bool MountSwitch::is_copy_of_blob(const proto::LocalPath& local, const FileStatu
 // A forced switch keeps a file that is already right, so that builds need not repeat. Unless it
 // cleans, it also keeps a submodule outside the profile, and deletes no repository.
 void MountSwitch::decide_paths(const proto::SwitchResponse& response, CleanMode clean_mode) {
-  const bool cleans = clean_mode != CleanMode::none;
+  const bool removes_untracked_files = clean_mode != CleanMode::none;
   const Attributes present_attributes(directory_.attribute_settings,
                                       [this](const std::string& path) { return read_text(path); });
   const FileComparator comparator =
@@ -267,8 +267,8 @@ void MountSwitch::decide_paths(const proto::SwitchResponse& response, CleanMode 
     const auto expected = decode_version(intent_.is_forced ? change.new_file() : change.old_file());
     const bool is_expected = expected && has_version(comparator, local, *expected);
     // A forced switch asks about a node with the right blob only if that needs a conversion.
-    if (intent_.is_forced &&
-        ((is_expected && !local.has_blob_id()) || (!cleans && is_sparse_submodule(local)))) {
+    if (intent_.is_forced && ((is_expected && !local.has_blob_id()) ||
+                              (!removes_untracked_files && is_sparse_submodule(local)))) {
       request_.add_kept_paths(path);
     } else if (intent_.is_forced) {
       mounts.check_none_above(path);
@@ -277,7 +277,7 @@ void MountSwitch::decide_paths(const proto::SwitchResponse& response, CleanMode 
         request_.add_kept_paths(path);
         continue;
       }
-      if (!cleans && S_ISDIR(local.mode())) {
+      if (!removes_untracked_files && S_ISDIR(local.mode())) {
         set_nested_repositories_aside(repository_.get_directory(), path, fetcher_.get_progress());
       }
       *request_.add_discarded() = local;

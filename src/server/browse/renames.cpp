@@ -16,7 +16,7 @@ using graph::PathSource;
 constexpr int kMaxScore = 60'000;
 constexpr int kMinScore = kMaxScore / 2;
 // A removed file with the same name and this score is taken without a look at the others.
-constexpr int kMinNamesakeScore = kMaxScore * 3 / 4;
+constexpr int kMinSameNameScore = kMaxScore * 3 / 4;
 // A removed file among this many best matches has priority over a better source of a copy.
 constexpr size_t kRankedMatchCount = 4;
 constexpr uint64_t kMaxComparedFileBytes = 4 * kMebibyte;
@@ -33,11 +33,11 @@ bool is_regular_file(uint32_t mode) {
 
 struct SourceMatch {
   PathSource source;
-  bool is_namesake = false;
+  bool has_same_name = false;
   int score = 0;
 
   bool is_better_than(const SourceMatch& other) const {
-    return std::pair(score, is_namesake) > std::pair(other.score, other.is_namesake);
+    return std::pair(score, has_same_name) > std::pair(other.score, other.has_same_name);
   }
 };
 
@@ -119,10 +119,10 @@ class SourceSearch {
 
   void add_file(std::string_view path, const git::TreeEntry& entry, bool is_copy) {
     const bool are_files = is_regular_file(entry.mode) && is_regular_file(version_.mode);
-    const bool is_namesake = entry.name == get_base_name(path_);
+    const bool has_same_name = entry.name == get_base_name(path_);
     if (entry.id == version_.id && (are_files || entry.mode == version_.mode)) {
       SourceMatch match{.source = {std::string(path), is_copy},
-                        .score = (is_copy ? 0 : 1) + (is_namesake ? 1 : 0)};
+                        .score = (is_copy ? 0 : 1) + (has_same_name ? 1 : 0)};
       if (!equal_file_ || match.is_better_than(*equal_file_) ||
           (match.score == equal_file_->score && path < equal_file_->source.path)) {
         equal_file_ = std::move(match);
@@ -131,9 +131,9 @@ class SourceSearch {
       // Files whose sizes differ by more than half cannot have half of their bytes in common.
       if (const uint64_t size = revision_.get_blob_info(entry.id).size;
           size <= 2 * size_ && size_ <= 2 * size) {
-        CandidateList& removed_files = is_namesake ? removed_namesakes_ : removed_others_;
+        CandidateList& removed_files = has_same_name ? removed_by_name_ : removed_others_;
         (is_copy ? kept_files_ : removed_files)
-            .add_file({{std::string(path), is_copy}, is_namesake}, entry.id, size);
+            .add_file({{std::string(path), is_copy}, has_same_name}, entry.id, size);
       }
     }
   }
@@ -187,15 +187,15 @@ class SourceSearch {
   }
 
   std::optional<PathSource> find_similar_file() const {
-    if (removed_namesakes_.is_empty() && removed_others_.is_empty() && kept_files_.is_empty()) {
+    if (removed_by_name_.is_empty() && removed_others_.is_empty() && kept_files_.is_empty()) {
       return std::nullopt;
     }
     const git::ContentSignature target(
         revision_.get_objects().read(version_.id, git::ObjectType::blob));
     std::vector<SourceMatch> matches;
-    removed_namesakes_.compare_files(revision_, target, matches);
+    removed_by_name_.compare_files(revision_, target, matches);
     if (finds_copies_ || std::ranges::none_of(matches, [](const SourceMatch& match) {
-          return match.score >= kMinNamesakeScore;
+          return match.score >= kMinSameNameScore;
         })) {
       removed_others_.compare_files(revision_, target, matches);
       kept_files_.compare_files(revision_, target, matches);
@@ -213,7 +213,7 @@ class SourceSearch {
   const bool finds_copies_;
   absl::flat_hash_set<std::string> changed_paths_;
   std::optional<SourceMatch> equal_file_;
-  CandidateList removed_namesakes_{kMaxRemovedBytes};
+  CandidateList removed_by_name_{kMaxRemovedBytes};
   CandidateList removed_others_{kMaxRemovedBytes};
   CandidateList kept_files_{kMaxKeptBytes};
 };

@@ -118,7 +118,7 @@ void AdmissionQueue::maintain(Clock::time_point now) {
   const Clock::duration elapsed = now - std::exchange(maintenance_time_, now);
   paused_duration_ += is_paused_ ? elapsed : Clock::duration();
   if (scheduler_.are_slots_scarce()) {
-    relieve_stalled_holders();
+    handle_stalled_holders();
   }
   admit_waiters();  // Nothing signals the end of a wait for memory.
   if (now >= next_check_time_) {
@@ -170,7 +170,7 @@ void AdmissionQueue::decide(Entry& entry, Entry::State state) {
   }
 }
 
-void AdmissionQueue::relieve_stalled_holders() {
+void AdmissionQueue::handle_stalled_holders() {
   std::vector<std::pair<Clock::duration, const Entry*>> stalled_uploads;
   for (const auto& [id, entry] : holders_) {
     const Requester* const requester = entry->requester_;

@@ -106,7 +106,7 @@ class AdmissionQueue {
   void admit_waiters();
   // Ends the wait of `entry`.
   void decide(Entry& entry, Entry::State state);
-  void relieve_stalled_holders();
+  void handle_stalled_holders();
   void check_waiters(Clock::time_point now);
 
   const std::string_view name_;

@@ -20,11 +20,11 @@ size_t get_thread_count(const StormOptions& options) {
 }
 
 // Returns the distinct blobs of `profile` that differ between the trees.
-std::vector<client::RequestedBlob> list_changed_blobs(const git::ObjectSource& objects,
-                                                      const git::ObjectId& base_tree,
-                                                      const git::ObjectId& target_tree,
-                                                      const git::SparseProfile& profile) {
-  std::vector<client::RequestedBlob> blobs;
+std::vector<client::RequestedObject> list_changed_blobs(const git::ObjectSource& objects,
+                                                        const git::ObjectId& base_tree,
+                                                        const git::ObjectId& target_tree,
+                                                        const git::SparseProfile& profile) {
+  std::vector<client::RequestedObject> blobs;
   absl::flat_hash_set<git::ObjectId> listed_ids;
   git::diff_trees(objects, base_tree, target_tree, [&](const git::TreeChange& change) {
     if (change.is_tree()) {
@@ -32,8 +32,8 @@ std::vector<client::RequestedBlob> list_changed_blobs(const git::ObjectSource& o
     }
     if (change.new_entry != nullptr && change.new_entry->is_blob() &&
         profile.includes_file(change.path) && listed_ids.insert(change.new_entry->id).second) {
-      client::RequestedBlob& blob =
-          blobs.emplace_back(client::RequestedBlob{.id = change.new_entry->id});
+      client::RequestedObject& blob =
+          blobs.emplace_back(client::RequestedObject{.id = change.new_entry->id});
       if (change.old_entry != nullptr && change.old_entry->is_blob()) {
         blob.base_id = change.old_entry->id;
       }
@@ -155,7 +155,7 @@ Agent::SyncResult Agent::sync_with_git_protocol() const {
                         .base_source = &scenario_.source.get_objects()},
                        [](const git::ResolvedObject&) {});
   FetchRequest lazy_fetch;
-  for (const client::RequestedBlob& blob : request_->blobs) {
+  for (const client::RequestedObject& blob : request_->blobs) {
     lazy_fetch.wants.push_back(blob.id);
   }
   if (!lazy_fetch.wants.empty()) {

@@ -22,16 +22,16 @@ Examples:
 struct Arguments {
   client::SyncRequest sync;
   SelectionOptions selection;
-  bool cleans = false;
-  bool cleans_ignored = false;
+  bool removes_untracked_files = false;
+  bool removes_ignored_files = false;
 };
 
 void run_sync(Arguments& arguments, Console& console) {
   client::SyncOptions& options = arguments.sync.checkout;
   options.selection = arguments.selection.read_selection();
-  if (arguments.cleans) {
-    options.clean_mode =
-        arguments.cleans_ignored ? client::CleanMode::ignored_too : client::CleanMode::untracked;
+  if (arguments.removes_untracked_files) {
+    options.clean_mode = arguments.removes_ignored_files ? client::CleanMode::ignored_too
+                                                         : client::CleanMode::untracked;
   }
   const auto [result, statistics] = client::sync(arguments.sync, console.get_progress());
   print_checkout(console, result, statistics, result.matches_remote);
@@ -61,11 +61,11 @@ void add_sync_command(CLI::App& app, Console& console) {
                  "Leave out the commits that a force-push has removed, and keep your own")
       ->excludes(force, no_fetch);
   CLI::Option* clean = command
-                           ->add_flag("--clean", arguments->cleans,
+                           ->add_flag("--clean", arguments->removes_untracked_files,
                                       "Also remove the untracked files that are not ignored")
                            ->needs(force);
   command
-      ->add_flag("--clean-ignored", arguments->cleans_ignored,
+      ->add_flag("--clean-ignored", arguments->removes_ignored_files,
                  "Also remove the ignored files, and empty the output directories")
       ->needs(clean);
   command

@@ -216,7 +216,7 @@ class Reverter {
   }
 
   void fetch_versions(const git::TreeEdits& versions) const {
-    std::vector<RequestedBlob> blobs;
+    std::vector<RequestedObject> blobs;
     for (const auto& version : std::views::values(versions)) {
       blobs.push_back({version->id});
     }

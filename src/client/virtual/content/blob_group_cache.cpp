@@ -112,7 +112,7 @@ LoadedBlob BlobGroupCache::load_blob(const git::ObjectId& id, const BlobGroupKey
   if (is_first_miss) {
     try {
       FetchContext context = fetcher_.get_context().for_fallback(start_time);
-      std::vector<RequestedBlob> blobs = plan_request(key, directory);
+      std::vector<RequestedObject> blobs = plan_request(key, directory);
       loaded.was_missed = !blobs.empty() && blobs_->fetch(context, std::move(blobs));
     } catch (const Error& error) {
       // A node that cannot read one blob refuses the whole group, as in an outage.
@@ -146,15 +146,15 @@ void BlobGroupCache::clear_caches() {
   complete_keys_ = KeySet();
 }
 
-std::vector<RequestedBlob> BlobGroupCache::list_absent_blobs(const BlobGroupKey& key,
-                                                             const BlobGroupDirectory& directory) {
+std::vector<RequestedObject> BlobGroupCache::list_absent_blobs(
+    const BlobGroupKey& key, const BlobGroupDirectory& directory) {
   const uint64_t checksum = compute_checksum(key);
   std::unique_lock lock(mutex_);
   if (complete_keys_.contains(checksum) || missed_keys_.contains(checksum)) {
     return {};
   }
   lock.unlock();
-  std::vector<RequestedBlob> blobs = plan_request(key, directory);
+  std::vector<RequestedObject> blobs = plan_request(key, directory);
   if (blobs.empty()) {
     lock.lock();
     remember_key(complete_keys_, checksum);
@@ -162,7 +162,7 @@ std::vector<RequestedBlob> BlobGroupCache::list_absent_blobs(const BlobGroupKey&
   return blobs;
 }
 
-bool BlobGroupCache::fetch_blobs(std::vector<RequestedBlob> blobs,
+bool BlobGroupCache::fetch_blobs(std::vector<RequestedObject> blobs,
                                  const std::stop_token& stop_token) {
   FetchContext context = fetcher_.get_context().with_stop_token(stop_token);
   return !blobs.empty() && blobs_->fetch(context, std::move(blobs));
@@ -180,9 +180,9 @@ bool BlobGroupCache::has_peers() const {
   return fetcher_.get_context().find_tracker_affinity().has_value();
 }
 
-std::vector<RequestedBlob> BlobGroupCache::plan_request(const BlobGroupKey& key,
-                                                        const BlobGroupDirectory& directory) {
-  std::vector<RequestedBlob> blobs;
+std::vector<RequestedObject> BlobGroupCache::plan_request(const BlobGroupKey& key,
+                                                          const BlobGroupDirectory& directory) {
+  std::vector<RequestedObject> blobs;
   for (const git::ObjectId& id : wire::split_ids(catalog_.get_algorithm(), key)) {
     blobs.push_back({id});
   }
@@ -196,10 +196,10 @@ std::vector<RequestedBlob> BlobGroupCache::plan_request(const BlobGroupKey& key,
 
 // Hosts that lack the same blobs mostly have the same bases, so they still share the response.
 // The version that was last read may be many syncs old, or another workspace's.
-void BlobGroupCache::choose_bases(std::vector<RequestedBlob>& blobs,
+void BlobGroupCache::choose_bases(std::vector<RequestedObject>& blobs,
                                   const BlobGroupDirectory& directory) {
-  absl::flat_hash_map<git::ObjectId, RequestedBlob*> blobs_by_id;
-  for (RequestedBlob& blob : blobs) {
+  absl::flat_hash_map<git::ObjectId, RequestedObject*> blobs_by_id;
+  for (RequestedObject& blob : blobs) {
     blobs_by_id.emplace(blob.id, &blob);
   }
   const ListingPointer listing = catalog_.get_listing(directory.tree);

@@ -67,10 +67,10 @@ class BlobGroupCache {
   void clear_caches();
 
   // For a prefetch: returns the blobs of `key` that this host lacks, with their delta bases.
-  std::vector<RequestedBlob> list_absent_blobs(const BlobGroupKey& key,
-                                               const BlobGroupDirectory& directory);
+  std::vector<RequestedObject> list_absent_blobs(const BlobGroupKey& key,
+                                                 const BlobGroupDirectory& directory);
   // As BlobCache::fetch().
-  bool fetch_blobs(std::vector<RequestedBlob> blobs, const std::stop_token& stop_token);
+  bool fetch_blobs(std::vector<RequestedObject> blobs, const std::stop_token& stop_token);
   // As BlobCache's.
   uint64_t get_capacity_bytes() const;
   void refresh_packs();
@@ -80,9 +80,9 @@ class BlobGroupCache {
  private:
   using KeySet = absl::flat_hash_set<uint64_t>;  // Of checksums.
 
-  std::vector<RequestedBlob> plan_request(const BlobGroupKey& key,
-                                          const BlobGroupDirectory& directory);
-  void choose_bases(std::vector<RequestedBlob>& blobs, const BlobGroupDirectory& directory);
+  std::vector<RequestedObject> plan_request(const BlobGroupKey& key,
+                                            const BlobGroupDirectory& directory);
+  void choose_bases(std::vector<RequestedObject>& blobs, const BlobGroupDirectory& directory);
   ListingPointer find_previous_listing(std::string_view prefix);
 
   ObjectFetcher& fetcher_;

@@ -32,8 +32,8 @@ PathBatches::PathBatches(TreeCatalog& catalog, BlobGroupCache& groups,
   }
 }
 
-std::vector<RequestedBlob> PathBatches::take_batch() {
-  std::vector<RequestedBlob> batch;
+std::vector<RequestedObject> PathBatches::take_batch() {
+  std::vector<RequestedObject> batch;
   uint64_t content_bytes = 0;
   while (content_bytes < kBatchContentBytes && batch.size() < kBatchBlobCount &&
          (batch.empty() || !has_peers_)) {
@@ -80,7 +80,7 @@ void PathBatches::add_directory(const ListedDirectory& directory) {
     if (!try_reserve(part.content_bytes)) {
       continue;
     }
-    std::vector<RequestedBlob> blobs = groups_.list_absent_blobs(part.key, version);
+    std::vector<RequestedObject> blobs = groups_.list_absent_blobs(part.key, version);
     const uint64_t id_bytes = blobs.size() * git::get_hash_size(catalog_.get_algorithm());
     parts_.push_back({std::move(blobs), part.content_bytes * id_bytes / part.key.size()});
   }

@@ -16,7 +16,7 @@ class PathBatches {
               const std::vector<std::string>& paths);
 
   // Returns the small blobs of one request, and none at the end.
-  std::vector<RequestedBlob> take_batch();
+  std::vector<RequestedObject> take_batch();
   // It is complete once take_batch() has ended.
   const std::vector<git::ObjectId>& get_large_blobs() const { return large_blobs_; }
 
@@ -26,7 +26,7 @@ class PathBatches {
     std::vector<std::string_view> names;
   };
   struct PendingPart {
-    std::vector<RequestedBlob> blobs;
+    std::vector<RequestedObject> blobs;
     uint64_t content_bytes = 0;  // An estimate.
   };
 

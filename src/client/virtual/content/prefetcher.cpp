@@ -154,7 +154,7 @@ void Prefetcher::prepare_checkout(const Checkout& checkout, const std::stop_toke
     catalog_.fetch_all_sizes(checkout.selection);
   }
   fetcher_.get_remote().with_stop_token(stop_token).discover_nodes();
-  std::vector<RequestedBlob> blobs;
+  std::vector<RequestedObject> blobs;
   blobs.reserve(checkout.control_files.size());
   for (const git::ObjectId& id : checkout.control_files) {
     blobs.push_back({id});

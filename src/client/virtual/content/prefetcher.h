@@ -57,7 +57,7 @@ class Prefetcher {
     int64_t budget_bytes = 0;
   };
 
-  using Batch = std::vector<RequestedBlob>;
+  using Batch = std::vector<RequestedObject>;
 
   void prefetch_checkout(const std::stop_token& stop_token);
   void prepare_checkout(const Checkout& checkout, const std::stop_token& stop_token);

@@ -153,7 +153,7 @@ void LockedWorkspace::open_mount_point() {
   }
 }
 
-void LockedWorkspace::rescue_hidden_files() const {
+void LockedWorkspace::recover_hidden_files() const {
   const Path directory =
       get_paths().unmounted_writes /
       std::to_string(std::chrono::system_clock::now().time_since_epoch().count());

@@ -38,7 +38,7 @@ class LockedWorkspace {
   void open_mount_point();
   // Moves the files that the mount hides to VirtualStatePaths::unmounted_writes. A rename keeps
   // their open descriptors valid. It needs open_mount_point().
-  void rescue_hidden_files() const;
+  void recover_hidden_files() const;
   void remove_mounts() const;
 
  private:

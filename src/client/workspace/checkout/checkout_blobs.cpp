@@ -85,7 +85,7 @@ class BaseFileOpener final : public BlobConsumer {
 };
 
 void throw_if_paths_missing(std::span<const MissingObject> missing,
-                            std::span<const RequestedBlob> blobs,
+                            std::span<const RequestedObject> blobs,
                             absl::FunctionRef<std::string_view(size_t index)> get_path) {
   if (missing.empty()) {
     return;
@@ -254,7 +254,7 @@ void CheckoutBlobs::release_pieces(const EncodedIndex& index) {
 }
 
 bool CheckoutBlobs::fetch_old_blobs(std::span<const FileChange> changes) {
-  std::vector<RequestedBlob> blobs;
+  std::vector<RequestedObject> blobs;
   for (const FileChange& change : changes) {
     if (change.disk_state == DiskState::foreign && has_old_blob(change) &&
         change.old_record->get_stat().size <= kMaxRewrittenBytes &&

@@ -21,9 +21,9 @@ struct CheckoutContext {
   const Attributes old_attributes;  // Describe the files that are checked out now.
   const Attributes new_attributes;
   const LocalWorkPolicy policy;
-  const bool may_recover_online;  // The user has chosen not to keep blobs.
-  const bool is_private;          // No other program uses the directory.
-  const bool cleans;              // The untracked files and repositories are removed afterwards.
+  const bool may_recover_online;                 // The user has chosen not to keep blobs.
+  const bool is_private;                         // No other program uses the directory.
+  const bool removes_untracked_files;            // Afterwards, with the nested repositories.
   const std::optional<git::ObjectId> head_tree;  // Of the old commit, to which an undo returns.
 
   bool protects_saves() const { return policy != LocalWorkPolicy::discard && !is_private; }

@@ -207,9 +207,9 @@ class Inspector {
   DiskState inspect_directory(const FileChange& change) {
     const bool is_in_the_way = change.writes_blob() || change.has_skipped_blob();
     if (is_forced()) {
-      const bool loses_submodule = change.is_removal() &&
-                                   change.old_record->get_mode() == git::kModeGitlink &&
-                                   (change.skipped_mode != git::kModeGitlink || context_.cleans);
+      const bool loses_submodule =
+          change.is_removal() && change.old_record->get_mode() == git::kModeGitlink &&
+          (change.skipped_mode != git::kModeGitlink || context_.removes_untracked_files);
       return is_in_the_way || loses_submodule ? DiskState::discarded : DiskState::absent;
     }
     if (!is_in_the_way) {

@@ -172,7 +172,7 @@ class FileScanner {
   // file is intact, so this fetches the absent blobs of such files and compares those again.
   void compare_with_absent_blobs(ObjectFetcher& fetcher, const EncodedIndex& index) {
     std::vector<IndexRecord> records;
-    std::vector<RequestedBlob> blobs;
+    std::vector<RequestedObject> blobs;
     for (PathList* paths : {&damaged_, &modified_}) {
       for (const std::string& path : std::exchange(*paths, {})) {
         const IndexRecord* record = index.find(path);
