@@ -97,26 +97,32 @@ class FloorSync {
   }
 
  private:
-  TlsConnection request_stripe(size_t stripe) const {
-    return TlsConnection::request_stream(context_, options_.parent_addresses[stripe],
-                                         fmt::format("stripe-{}", stripe));
+  std::unique_ptr<Source> open_stream(const std::string& address, const std::string& name) const {
+    if (!options_.stream_directory.empty()) {
+      return std::make_unique<File>(File::open(options_.stream_directory / name, OpenMode::read));
+    }
+    return std::make_unique<TlsConnection>(TlsConnection::request_stream(context_, address, name));
+  }
+
+  std::unique_ptr<Source> open_stripe(size_t stripe) const {
+    return open_stream(options_.parent_addresses[stripe], fmt::format("stripe-{}", stripe));
   }
 
   // Replaces the content of `frame`. Returns false if it ends the stream.
-  bool receive_frame(TlsConnection& connection, Bytes& frame) {
+  bool receive_frame(Source& stream, Bytes& frame) {
     frame.resize(std::max(frame.size(), kFrameHeaderBytes));
-    read_fully(connection, MutableByteView(frame).first(kFrameHeaderBytes));
+    read_fully(stream, MutableByteView(frame).first(kFrameHeaderBytes));
     frame.resize(kFrameHeaderBytes + load_big_endian<uint32_t>(frame.data()));
-    read_fully(connection, MutableByteView(frame).subspan(kFrameHeaderBytes));
-    received_bytes_ += frame.size();
+    read_fully(stream, MutableByteView(frame).subspan(kFrameHeaderBytes));
+    stream_bytes_ += frame.size();
     return !is_last_frame(frame);
   }
 
   void receive_relayed_stripe() {
-    TlsConnection connection = request_stripe(options_.relayed_stripe);
+    const std::unique_ptr<Source> stream = open_stripe(options_.relayed_stripe);
     for (bool has_more = true; has_more;) {
       const auto frame = std::make_shared<Bytes>();
-      has_more = receive_frame(connection, *frame);
+      has_more = receive_frame(*stream, *frame);
       for (FrameQueue& queue : queues_) {
         queue.push_frame(frame);
       }
@@ -136,15 +142,14 @@ class FloorSync {
   }
 
   void apply_base_stream() {
-    TlsConnection connection =
-        TlsConnection::request_stream(context_, options_.server_address, options_.base);
+    const std::unique_ptr<Source> stream = open_stream(options_.server_address, options_.base);
     const PathSet no_paths;
     FrameApplier applier(no_paths);
     Bytes frame;
-    receive_frame(connection, frame);
+    receive_frame(*stream, frame);
     skipped_paths_ = applier.apply_frame(frame);
     header_applied_.count_down();
-    while (receive_frame(connection, frame)) {
+    while (receive_frame(*stream, frame)) {
       applier.apply_frame(frame);
     }
   }
@@ -160,9 +165,9 @@ class FloorSync {
       }
       return;
     }
-    TlsConnection connection = request_stripe(stripe);
+    const std::unique_ptr<Source> stream = open_stripe(stripe);
     header_applied_.wait();
-    for (Bytes frame; receive_frame(connection, frame);) {
+    for (Bytes frame; receive_frame(*stream, frame);) {
       applier.apply_frame(frame);
     }
   }
@@ -177,9 +182,10 @@ class FloorSync {
 
   void print_report(double files_seconds) const {
     const double flush_seconds = get_seconds_since(start_time_) - files_seconds;
+    const uint64_t received_bytes = options_.stream_directory.empty() ? stream_bytes_.load() : 0;
     const nlohmann::json report = {
         {"seconds", {{"files", files_seconds}, {"flush", flush_seconds}}},
-        {"transfer", {{"received_bytes", received_bytes_.load()}}}};
+        {"transfer", {{"received_bytes", received_bytes}}}};
     fmt::print("{}\n", report.dump());
     std::fflush(stdout);
   }
@@ -189,7 +195,7 @@ class FloorSync {
   const Clock::time_point start_time_ = Clock::now();
   // One for each child, and then this agent's own. An agent without children has none.
   std::vector<FrameQueue> queues_;
-  std::atomic<uint64_t> received_bytes_ = 0;
+  std::atomic<uint64_t> stream_bytes_ = 0;
   // Written before `header_applied_` opens, and only read afterwards.
   PathSet skipped_paths_;
   std::latch header_applied_{1};

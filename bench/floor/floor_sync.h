@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "net/tls_context.h"
+#include "platform/file.h"
 #include "util/clock.h"
 
 namespace weir::bench::floor {
@@ -14,6 +15,8 @@ struct FloorSyncOptions {
   std::string base;
   // The "HOST:PORT" of a server or another agent, for each stripe.
   std::vector<std::string> parent_addresses;
+  // If set, the streams are read from its files, and neither address is contacted.
+  Path stream_directory;
   // `child_count` agents connect to `listener` for the stripe with this index.
   size_t relayed_stripe = 0;
   size_t child_count = 0;

@@ -43,6 +43,7 @@ int run_main(int argument_count, char** arguments) {
   sync.add_option("--server", options.server_address)->required();
   sync.add_option("--base", options.base)->required();
   sync.add_option("--parents", options.parent_addresses, "One for each stripe")->required();
+  sync.add_option("--streams", options.stream_directory, "Replaces the download");
   sync.add_option("--relayed-stripe", options.relayed_stripe);
   sync.add_option("--children", options.child_count);
   sync.add_option("--flush-interval-ms", options.flush_interval_ms);

@@ -56,6 +56,14 @@ def test_the_floor_relays_the_merge_to_agents_with_different_bases(tmp_path):
         assert any(title in row for row in rows), log
 
 
+def test_the_floor_of_followers_receives_nothing_after_the_merge(tmp_path):
+    samples, log = run_fleet(tmp_path, "--against=floor", "--agents=3", "--follow")
+
+    outcomes = [(sample["side"], sample["agents"], sample["failures"]) for sample in samples]
+    assert outcomes == [("weir", 3, 0), ("floor", 3, 0)], log
+    assert samples[1]["sync_received_bytes"] == samples[1]["agent_accepted_connections"] == 0
+
+
 def test_one_agent_is_measured_beside_the_floor(git, tmp_path):
     source = git.init(tmp_path / "source")
     source.commit_files({"shrinks": "a" * 600_000, "grows": "b", "empty": "c", "old/file": "d"})

@@ -57,6 +57,16 @@ def start_floor(
     )
 
 
+def build_streams(machine: SourceMachine, bases: list[str]) -> Path:
+    """The stripes assume `bases[0]`. Returns the directory of the streams."""
+    directory = machine.directory / "streams"
+    options = ["--source", machine.source, "--output", directory]
+    options += ["--target", machine.plan.target, "--stripes", str(machine.scenario.stripes)]
+    shutil.rmtree(directory, ignore_errors=True)
+    run_engine("floor-streams", *options, "--bases", *bases)
+    return directory
+
+
 class FloorServerMachine(SourceMachine):
     def run_prepare(self) -> None:
         self.create_source()
@@ -64,10 +74,7 @@ class FloorServerMachine(SourceMachine):
 
     def run_advance(self) -> None:
         """The streams are built ahead, since a server could do that when the branch is pushed."""
-        self.run_stop()
-        options = ["--source", self.source, "--output", self.directory / "streams"]
-        options += ["--target", self.plan.target, "--stripes", str(self.scenario.stripes)]
-        run_engine("floor-streams", *options, "--bases", *self.plan.bases)
+        build_streams(self, self.plan.bases)
 
     def run_stop(self) -> None:
         shutil.rmtree(self.directory / "streams", ignore_errors=True)
@@ -151,7 +158,8 @@ class FloorAgentMachine(AgentMachine, SourceMachine):
         return [FloorAgent(self, index) for index in range(self.scenario.agents)]
 
     def run_stop(self) -> None:
-        shutil.rmtree(self.directory / "agents", ignore_errors=True)
+        for name in ("agents", "streams"):
+            shutil.rmtree(self.directory / name, ignore_errors=True)
 
     def run_prepare(self) -> None:
         self.run_stop()
@@ -174,8 +182,16 @@ class FloorAgentMachine(AgentMachine, SourceMachine):
     def wait_for_other_agents(self, stage: str, deadline: float) -> None:
         self.exchange(None)
 
+    def build_followed_streams(self, agents: list[FloorAgent]) -> Path:
+        """A follower has its bytes before the merge, flushed and in the page cache."""
+        bases = dict.fromkeys([self.plan.bases[0], *(agent.base for agent in agents)])
+        directory = build_streams(self, list(bases))
+        self.flush_file_system()
+        return directory
+
     def run_storm(self) -> Record:
         agents, stripe_count = self.create_floor_agents(), self.scenario.stripes
+        streams = self.build_followed_streams(agents) if self.scenario.follow else None
         with join_exchanges(get_rendezvous_address(self.plan)) as (host, self.exchange):
             own_addresses = []
             for agent in agents:
@@ -189,10 +205,11 @@ class FloorAgentMachine(AgentMachine, SourceMachine):
             parents = assign_parents(addresses, servers, stripe_count)
             for agent, address in zip(agents, own_addresses):
                 rank = addresses.index(address)
-                child_count = sum(address in row for row in parents)
+                child_count = 0 if streams else sum(address in row for row in parents)
                 agent.sync_options = ["--server", servers[rank % len(servers)]]
                 agent.sync_options += ["--relayed-stripe", rank % stripe_count]
                 agent.sync_options += ["--children", child_count, "--parents", *parents[rank]]
+                agent.sync_options += ["--streams", streams] if streams else []
                 agent.sync_options += self.scenario.floor_option
             self.exchange(None)
             return self.measure_agents(agents, lambda agent: agent.sync(self.plan.target))
