@@ -139,7 +139,7 @@ void NodeSet::remove_bulk_limit(NodeIndex node) {
 std::optional<NodeIndex> NodeSet::acquire_owner(uint64_t affinity,
                                                 const std::vector<NodeIndex>& excluded) {
   const std::scoped_lock lock(mutex_);
-  const std::vector<NodeIndex> candidates = list_best_nodes(excluded);
+  const std::vector<NodeIndex> candidates = list_best_nodes(excluded, &Node::failed_until);
   if (candidates.empty()) {
     return std::nullopt;
   }
@@ -191,6 +191,13 @@ void NodeSet::release(NodeIndex node) {
 
 void NodeSet::mark_unhealthy(NodeIndex node, Clock::duration duration) {
   const std::scoped_lock lock(mutex_);
+  Node& entry = nodes_[node];
+  entry.failed_until = std::max(entry.failed_until, get_deadline_after(duration));
+  entry.unhealthy_until = std::max(entry.unhealthy_until, entry.failed_until);
+}
+
+void NodeSet::mark_overloaded(NodeIndex node, Clock::duration duration) {
+  const std::scoped_lock lock(mutex_);
   nodes_[node].unhealthy_until =
       std::max(nodes_[node].unhealthy_until, get_deadline_after(duration));
 }
@@ -207,12 +214,13 @@ bool NodeSet::has_healthy_node() const {
       nodes_, [&](const Node& node) { return !node.is_retired && node.unhealthy_until <= now; });
 }
 
-std::vector<NodeIndex> NodeSet::list_best_nodes(const std::vector<NodeIndex>& excluded) const {
+std::vector<NodeIndex> NodeSet::list_best_nodes(const std::vector<NodeIndex>& excluded,
+                                                Deadline Node::* penalty_end) const {
   const auto now = Clock::now();
   std::vector<NodeIndex> best_nodes;
   int best_rank = std::numeric_limits<int>::max();
   for (const NodeIndex index : order_) {
-    const int rank = (nodes_[index].unhealthy_until > now ? 2 : 0) + (nodes_[index].is_far ? 1 : 0);
+    const int rank = (nodes_[index].*penalty_end > now ? 2 : 0) + (nodes_[index].is_far ? 1 : 0);
     if (rank > best_rank || nodes_[index].is_retired ||
         std::ranges::find(excluded, index) != excluded.end()) {
       continue;

@@ -44,7 +44,8 @@ class NodeSet {
   // release().
   std::optional<NodeIndex> acquire(std::optional<uint64_t> affinity,
                                    const std::vector<NodeIndex>& excluded);
-  // Like acquire(), whatever this client's load, so that clients with the same view agree.
+  // Like acquire(), whatever this client's load and whichever nodes have refused it, so that the
+  // clients that reach the same nodes agree.
   std::optional<NodeIndex> acquire_owner(uint64_t affinity, const std::vector<NodeIndex>& excluded);
   // Like acquire(), among the healthy nodes that are neither marked busy nor at their limit.
   // While a near node is marked it returns no far one: the wide-area link is no spare capacity.
@@ -71,6 +72,8 @@ class NodeSet {
 
   // A node that failed is unhealthy for `duration`.
   void mark_unhealthy(NodeIndex node, Clock::duration duration);
+  // The same for a node that has refused a request, except that it stays an owner.
+  void mark_overloaded(NodeIndex node, Clock::duration duration);
   bool is_healthy(NodeIndex node) const;
   bool has_healthy_node() const;
 
@@ -83,10 +86,13 @@ class NodeSet {
     size_t bulk_count = 0;  // Of those in flight.
     size_t bulk_limit = SIZE_MAX;
     Deadline unhealthy_until;
+    Deadline failed_until;  // Like `unhealthy_until`, without refusals.
     Deadline busy_until;
   };
 
-  std::vector<NodeIndex> list_best_nodes(const std::vector<NodeIndex>& excluded) const;
+  std::vector<NodeIndex> list_best_nodes(
+      const std::vector<NodeIndex>& excluded,
+      Deadline Node::* penalty_end = &Node::unhealthy_until) const;
   NodeIndex select_by_affinity(uint64_t affinity, const std::vector<NodeIndex>& candidates) const;
 
   // Returns those of `candidates` that may get another bulk request.

@@ -13,8 +13,10 @@ constexpr size_t kRoundTripSampleCount = 256;
 }  // namespace
 
 void Remote::State::mark_failed(NodeIndex node, ErrorCode code) {
-  nodes.mark_unhealthy(node, code == ErrorCode::overloaded ? kOverloadedPenalty : kFailurePenalty);
-  if (code != ErrorCode::overloaded) {
+  if (code == ErrorCode::overloaded) {
+    nodes.mark_overloaded(node, kOverloadedPenalty);
+  } else {
+    nodes.mark_unhealthy(node, kFailurePenalty);
     nodes.remove_bulk_limit(node);
   }
   if (code == ErrorCode::unavailable) {

@@ -98,6 +98,18 @@ TEST(NodeSetTest, AffinityIsIgnoredForANodeWithManyRequestsInFlight) {
   EXPECT_LE(owner_count, 4);
 }
 
+TEST(NodeSetTest, AnOwnerIsReplacedAfterAFailureButNotAfterARefusal) {
+  NodeSet nodes;
+  nodes.add_nodes({"a", "b", "c"});
+  const NodeIndex owner = nodes.acquire_owner(5, {}).value();
+  nodes.mark_overloaded(owner, std::chrono::hours(1));
+  EXPECT_NE(nodes.acquire(5, {}), owner);
+  EXPECT_EQ(nodes.acquire_owner(5, {}), owner);
+  EXPECT_NE(nodes.acquire_owner(5, {owner}), owner);
+  nodes.mark_unhealthy(owner, std::chrono::hours(1));
+  EXPECT_NE(nodes.acquire_owner(5, {}), owner);
+}
+
 TEST(NodeSetTest, FarNodesAreUsedOnlyWhileNearOnesAreUnhealthy) {
   NodeSet nodes;
   nodes.add_nodes({"far", "near"});

@@ -72,6 +72,27 @@ TEST(RemoteTest, ABusyNodeIsRetriedUntilItAnswers) {
   EXPECT_EQ(remote.get_statistics().retry_count, 4);
 }
 
+TEST(RemoteTest, ANodeThatHasRefusedARequestStaysTheOwner) {
+  const FakeNode other([](auto&&...) { return Bytes("other"); });
+  const FakeNode owner(
+      [](std::string_view endpoint, ByteView, net::Response&) {
+        if (endpoint == "slice") {
+          throw Error(ErrorCode::overloaded, "the node is still copying a push");
+        }
+        return Bytes("owner");
+      },
+      {other.get_origin()});
+  uint64_t affinity = 0;
+  while (wire::compute_affinity_score(owner.get_origin(), affinity) <
+         wire::compute_affinity_score(other.get_origin(), affinity)) {
+    ++affinity;
+  }
+  Remote remote(owner.get_url(), make_direct_options());
+  remote.discover_nodes();
+  remote.stream({.endpoint = "slice", .affinity = affinity}, [](Source&) {});
+  EXPECT_EQ(remote.call_owner("claim", "", affinity, std::chrono::minutes(1)), "owner");
+}
+
 TEST(RemoteTest, ASilentNodeIsHedged) {
   const FakeNode healthy(answer_refs);
   const FakeNode silent(wait_for_disconnection, {healthy.get_origin()});
