@@ -133,6 +133,18 @@ def test_the_bases_of_a_thin_pack_are_filled_together(start_studio):
     assert 0 < voter.log.read_text().count("/ranges' by") < 25
 
 
+def test_the_blobs_of_a_history_slice_are_filled_together(start_studio):
+    studio = start_studio(OFFICE, settings=["log.level = 'debug'"])
+    edge, voter = studio.cluster.nodes["edge1"], studio.cluster.voters[0]
+    # The filter selects every other blob of the segment.
+    files = {f"file{index:03}": os.urandom(3000 if index % 2 else 1000) for index in range(600)}
+    studio.push_files(files)
+
+    check_files(studio.clone(edge, "user", "--filter=blob:limit=2k"), files)
+
+    assert voter.log.read_text().count("/ranges' by") < 25
+
+
 def test_an_edge_that_loads_history_shares_what_it_reads_through(start_studio):
     studio = start_studio(OFFICE)
     edge = studio.cluster.nodes["edge1"]

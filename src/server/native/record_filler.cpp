@@ -77,6 +77,24 @@ void RecordFiller::fill_records(const Repository& repository, const storage::Obj
   skip_if_unreadable([&] { edge_cache_->prefetch_entries(repository.get_id(), entries); });
 }
 
+void RecordFiller::fill_selections(const Repository& repository,
+                                   std::span<const storage::EntrySelection> selections) {
+  if (edge_cache_ == nullptr) {
+    return;
+  }
+  std::vector<storage::EntryLocation> entries;
+  for (const storage::EntrySelection& selection : selections) {
+    for (const storage::EntryIndex index : selection.indexes) {
+      if (selection.segment->is_local(index)) {
+        break;  // The local entries are the last ones of a segment.
+      }
+      entries.push_back({selection.segment, index});
+    }
+  }
+  // The response reads another copy of an entry that is unreadable.
+  skip_if_unreadable([&] { edge_cache_->prefetch_entries(repository.get_id(), entries); });
+}
+
 bool RecordFiller::prefers_stored_entries(
     const Repository& repository, const storage::ObjectReader& reader,
     absl::FunctionRef<std::vector<ChangedBlob>()> list_blobs) const {

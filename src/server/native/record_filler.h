@@ -9,6 +9,7 @@
 #include "server/native/record_cache.h"
 #include "server/peer/peer_client.h"
 #include "server/repository/repository.h"
+#include "storage/pack/pack_assembler.h"
 
 namespace weir::server {
 
@@ -24,6 +25,11 @@ class RecordFiller {
   // entries of the remaining ones.
   void fill_records(const Repository& repository, const storage::ObjectReader& reader,
                     std::span<const ChangedBlob> blobs, std::optional<uint64_t> affinity);
+
+  // Prefetches the blobs of a history slice, which has some under a filter such as blob:limit. It
+  // does nothing on a voter.
+  void fill_selections(const Repository& repository,
+                       std::span<const storage::EntrySelection> selections);
 
   // Whether this edge computes the records of `blobs` from their stored entries, and takes none
   // from a voter. A remote edge does if it has those entries, and always in a site with offline

@@ -164,9 +164,10 @@ class NativeService {
       segments.push_back(open_planned_segment(repository, run.segment_id));
       selections.push_back(storage::select_run(*segments.back(), run));
     }
+    const auto ticket = admission_.admit(CostClass::bulk);
+    caches_.filler.fill_selections(repository, selections);
     const storage::PackAssembler assembler(repository.get_objects().open_reader(),
                                            std::move(selections));
-    const auto ticket = admission_.admit(CostClass::bulk);
     assembler.write_entries(response.start_stream(wire::kContentType));
     response.wait_until_delivered();
   }
