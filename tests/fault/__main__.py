@@ -14,8 +14,11 @@ from fault.injector.faults import DEFAULT_FAULTS, FAULTS, STORE_FAULTS
 from fault.injector.run import RunOptions, run_with_faults
 from fault.injector.sandbox import SCRATCH_DIRECTORY, enter_sandbox
 from fault.record import Event, Kind, Recorder, load_record
+from fault.studio.counts import count_operations, format_counts
+from fault.studio.run import STUDIO_FAULTS, run_studio
 from fault.workload.context import WorkloadOptions
 from fault.workload.runner import Workload
+from support.identity_provider import install_identity_provider
 from support.object_store import install_object_store
 
 _M_MMAP_THRESHOLD = -3  # From glibc's malloc.h.
@@ -61,6 +64,24 @@ def run_local_cluster(arguments: argparse.Namespace) -> int:
     load = make_workload_options(arguments, SCRATCH_DIRECTORY / "clients")
     run_with_faults(options, load, Recorder(directory / "record.jsonl", arguments.retention))
     return check_record(directory / "record.jsonl")
+
+
+def run_local_studio(arguments: argparse.Namespace) -> int:
+    """The exit code is also 1 if a kind of operation has never happened."""
+    if not (arguments.release / "weir-server").is_file():
+        sys.exit(f"{arguments.release} has no weir-server; run scripts/build-previous-release")
+    install_identity_provider()  # The sandbox has no network.
+    enter_sandbox()
+    directory = arguments.output_directory.resolve()
+    directory.mkdir(parents=True)
+    path = directory / "record.jsonl"
+    load = make_workload_options(arguments, SCRATCH_DIRECTORY / "clients")
+    recorder = Recorder(path, arguments.retention)
+    run_studio(directory, arguments.release.resolve(), arguments.faults, load, recorder)
+    exit_code = check_record(path)
+    counts = count_operations(load_record(path))
+    print(format_counts(counts))
+    return exit_code or int(not all(counts.values()))
 
 
 def run_workload(arguments: argparse.Namespace) -> int:
@@ -109,6 +130,15 @@ def parse_arguments() -> argparse.Namespace:
     run.add_argument("--hold", type=float, default=10, help="the longest fault, in seconds")
     add_load_arguments(run)
     run.set_defaults(run=run_local_cluster)
+
+    studio = commands.add_parser(
+        "studio", help="like run, with an upgrade, sites, a build farm and sign-in; needs root"
+    )
+    studio.add_argument("output_directory", type=Path, help="a new one, outside /dev/shm and /run")
+    studio.add_argument("--release", type=Path, required=True, help="the previous one's programs")
+    studio.add_argument("--faults", nargs="+", default=STUDIO_FAULTS, metavar="F")
+    studio.add_argument("--seed", type=int, default=0)
+    studio.set_defaults(run=run_local_studio, clients=10, interval=1.0, retention=60)
 
     workload = commands.add_parser(
         "workload", help="load a running cluster; WEIR_TOKEN holds an administrator's token"

@@ -11,6 +11,7 @@ from typing import Any, Iterator, NamedTuple
 FORMAT_VERSION = 1
 MAX_DETAIL_CHARACTERS = 600
 RECOVERY_FAULT = "recovery"  # The fault that begins a new history.
+SIGN_IN_ACTION = "sign-in"  # Of a GRANT whose REVOKE events include the token's expiry.
 
 
 class Kind(StrEnum):

@@ -9,7 +9,17 @@ from fault.checker.report import find_violations
 from fault.checker.responses import list_healthy_node_errors
 from fault.checker.timing import measure_max_gap_seconds, measure_max_visibility_seconds
 from fault.checker.violation import Guarantee
-from fault.record import RECOVERY_FAULT, Event, Kind, Outcome, Record, Recorder, Update, load_record
+from fault.record import (
+    RECOVERY_FAULT,
+    SIGN_IN_ACTION,
+    Event,
+    Kind,
+    Outcome,
+    Record,
+    Recorder,
+    Update,
+    load_record,
+)
 from support.packs import ZERO_ID
 
 RETENTION_SECONDS = 30
@@ -65,6 +75,7 @@ NODE_FAULT = Event(Kind.FAULT, 5, 20, nodes=["n1"])
 OUTAGE = Event(Kind.FAULT, 5, 20, is_outage=True)
 RESTART = Event(Kind.FAULT, 5, 20, nodes=["n1"], is_graceful=True)
 REVOCATION = Event(Kind.REVOKE, 2, 3, identity="ada")
+SIGN_IN = Event(Kind.GRANT, 0, 1, action=SIGN_IN_ACTION, identity="ada")
 PUSHES = [make_push(2, 3, "a", "b"), make_push(4, 5, "b", "c"), make_push(8, 9, "c", "d")]
 
 VALID_RECORDS = {
@@ -119,6 +130,11 @@ VALID_RECORDS = {
         make_fetch(41, EXPIRED),
     ],
     "a token works just after its revocation": [REVOCATION, Event(Kind.FETCH, 6, 9, client="ada")],
+    "a sign-in's token is refused during its revocation": [
+        SIGN_IN,
+        REVOCATION,
+        Event(Kind.FETCH, 1.5, 2.5, Outcome.DENIED, "ada"),
+    ],
     "stock Git is refused": [make_fetch(10, FAILED, "git")],
     "a lock is handed over during its release": [
         make_lock_event(Kind.LOCK, 2, "ada"),
@@ -249,6 +265,20 @@ INVALID_RECORDS = {
     Guarantee.TOKENS: {
         "a valid one is refused, even in an outage": [OUTAGE, make_fetch(10, Outcome.DENIED)],
         "a revoked one is accepted": [OUTAGE, REVOCATION, Event(Kind.FETCH, 8, 9, client="ada")],
+        "a revoked one pushes": [
+            REVOCATION,
+            dataclasses.replace(make_push(8, 9, "a", "b"), client="ada"),
+        ],
+        "a revoked one is accepted before its expiry": [
+            REVOCATION,
+            Event(Kind.REVOKE, 20, 21, identity="ada"),
+            Event(Kind.FETCH, 8, 9, client="ada"),
+        ],
+        "that of a sign-in is refused before its revocation": [
+            SIGN_IN,
+            REVOCATION,
+            Event(Kind.FETCH, 1.2, 1.8, Outcome.DENIED, "ada"),
+        ],
     },
     Guarantee.RECOVERY: {"a fault never ends": [Event(Kind.FAULT, 2, 9, FAILED)]},
     Guarantee.EXCLUSIVE_LOCKS: {

@@ -66,8 +66,13 @@ class Cluster:
         self.token = run_command([*command, "--lifetime", _TOKEN_LIFETIME, "admin"]).stdout.strip()
         if self.store_proxy:
             self.run_admin("object-store", "enable", "--redundant")
-        if self.has_sites:
-            self._declare_sites()
+
+    def declare_sites(self) -> None:
+        addresses = {voter.name: [voter.host.address] for voter in self.voters}
+        addresses["office"] = [CLIENT_ADDRESS, *(edge.host.address for edge in self.edges)]
+        for name, site_addresses in addresses.items():
+            networks = [f"{address}/32" for address in site_addresses]
+            self.run_admin("site", "add", name, "--network", *networks)
 
     def start_machines(self, roles: Sequence[str]) -> list[Machine]:
         """Creates and starts machines. The caller adds them to `machines`."""
@@ -132,13 +137,6 @@ class Cluster:
         is_distant = self.has_sites and role == "voter"
         delay_seconds = _VOTER_DELAYS_SECONDS[(number - 1) % len(_VOTER_DELAYS_SECONDS)]
         return Host(f"{role}{number}", number, delay_seconds if is_distant else 0)
-
-    def _declare_sites(self) -> None:
-        addresses = {voter.name: [voter.host.address] for voter in self.voters}
-        addresses["office"] = [CLIENT_ADDRESS, *(edge.host.address for edge in self.edges)]
-        for name, site_addresses in addresses.items():
-            networks = [f"{address}/32" for address in site_addresses]
-            self.run_admin("site", "add", name, "--network", *networks)
 
     def _restart_exited_servers(self) -> None:
         """Acts as the service manager. An exit that no fault explains is a failed assertion."""

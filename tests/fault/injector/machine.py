@@ -34,6 +34,7 @@ class Machine(Node):
         directory = SCRATCH_DIRECTORY / host.name
         self.host = host
         self.disk = Disk(directory)
+        self.program = find_program("weir-server")  # The next start runs it.
         entry = {
             "name": host.name,
             "role": role,
@@ -61,7 +62,7 @@ class Machine(Node):
 
     def start(self, wait: bool = False, env: Optional[Mapping[str, str]] = None) -> None:
         assert self.pid is None, f"{self.name} is already running"
-        command = [str(find_program("weir-server")), "run", "--config", str(self.config)]
+        command = [str(self.program), "run", "--config", str(self.config)]
         variables = [f"{name}={value}" for name, value in self._environment.items()]
         with self.log.open("ab") as log:
             self._process = subprocess.Popen(

@@ -22,10 +22,21 @@ def create_bridge() -> None:
     _run_ip(f"address add {CLIENT_ADDRESS}/{_PREFIX_LENGTH} dev bridge0")
 
 
+def create_distant_bridge(name: str, delay_seconds: float) -> DelayLine:
+    """Returns its link to the first bridge, which has a latency of `delay_seconds` each way."""
+    link = DelayLine((f"{name}-near", f"{name}-far"), delay_seconds)
+    _run_ip(f"link add name {name} up type bridge")
+    _run_ip(f"link set {name}-near up master bridge0")
+    _run_ip(f"link set {name}-far up master {name}")
+    return link
+
+
 class Host:
     """`delay_seconds` is the latency each way between the host and the bridge."""
 
-    def __init__(self, name: str, number: int, delay_seconds: float = 0) -> None:
+    def __init__(
+        self, name: str, number: int, delay_seconds: float = 0, bridge: str = "bridge0"
+    ) -> None:
         self.name = name
         self.address = f"{_SUBNET}.{number}"
         self.namespace_file = Path("/run/netns") / name
@@ -34,9 +45,10 @@ class Host:
         if delay_seconds > 0:
             self._delay_line = DelayLine((name, "eth0"), delay_seconds)
             _run_ip(f"link set eth0 netns {name}")
-            _run_ip(f"link set {name} up master bridge0")
+            _run_ip(f"link set {name} up master {bridge}")
         else:
-            _run_ip(f"link add name {name} up master bridge0 type veth peer name eth0 netns {name}")
+            peer = f"peer name eth0 netns {name}"
+            _run_ip(f"link add name {name} up master {bridge} type veth {peer}")
         _run_ip(f"-n {name} address add {self.address}/{_PREFIX_LENGTH} dev eth0")
         self.set_link_state(is_up=True)
         _run_ip(f"-n {name} link set lo up")

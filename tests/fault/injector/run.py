@@ -20,7 +20,7 @@ from fault.workload.runner import Workload
 from support.object_store import StoreProxy, run_object_store
 
 # Small bounds make log trimming, snapshots, scrubbing and cache eviction frequent.
-_SETTINGS = [
+NODE_SETTINGS = [
     "retained_log_entries = 500",
     "storage.scrub_interval = '2s'",
     "push.segment_size = '16MiB'",
@@ -40,7 +40,7 @@ class RunOptions:
 
 def run_with_faults(options: RunOptions, load: WorkloadOptions, recorder: Recorder) -> None:
     """Needs the sandbox. Fills in the fields of `load` that describe the cluster."""
-    settings = [f"retention = '{load.retention_seconds}s'", *_SETTINGS]
+    settings = [f"retention = '{load.retention_seconds}s'", *NODE_SETTINGS]
     settings += ADMISSION_SETTINGS if OVERLOAD_FAULTS & {*options.fault_names} else []
     has_fake_clock = "clock-jump" in options.fault_names
     cluster = Cluster(options.output_directory, recorder, settings, has_fake_clock)
@@ -56,6 +56,8 @@ def _run_cluster(
     cluster: Cluster, options: RunOptions, load: WorkloadOptions, recorder: Recorder
 ) -> None:
     cluster.start(options.voter_count, options.edge_count)
+    if cluster.has_sites:
+        cluster.declare_sites()
     load.node_urls = [machine.url for machine in cluster.machines]
     load.token, load.ca_file = cluster.token, cluster.ca_file
     with Workload(load, recorder) as workload:

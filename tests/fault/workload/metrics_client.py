@@ -9,9 +9,11 @@ from fault.workload.context import Context
 from support.http import send_request
 
 _COUNTER_NAMES = {
+    "weir_bundle_sent_bytes_total",
     "weir_gc_freed_bytes_total",
     "weir_object_store_evicted_bytes_total",
     "weir_object_store_read_bytes_total",
+    "weir_sign_ins_total",
     "weir_swarm_claimed_pieces_total",
     "weir_swarm_seeded_pieces_total",
 }

@@ -7,14 +7,15 @@ import shutil
 import signal
 import subprocess
 from pathlib import Path
-from typing import ContextManager, Optional, Sequence
+from typing import ContextManager, Optional, Self, Sequence
 
 from fault.record import Event, Kind, Outcome, Update
 from fault.workload.client import Client
 from fault.workload.connection import RequestError, classify_fetch_error
 from fault.workload.context import Context
+from fault.workload.host import ClientHost
 from support.packs import GitObject
-from support.programs import make_environment
+from support.programs import find_program, make_environment
 from support.waiting import wait_until
 
 # Longer than the 2 minutes for which `weir` waits for a quorum.
@@ -44,11 +45,13 @@ class ProcessClient(Client):
     """Owns one clone, in `directory`."""
 
     interval_factor = 2.0
+    _host: Optional[ClientHost] = None
 
     def __init__(self, context: Context, name: str, token: str = "") -> None:
         super().__init__(context, name, token)
         options = context.options
         self.directory = options.scratch_directory / name
+        self.weir_program = str(find_program("weir"))
         settings = {
             "http.extraHeader": f"Authorization: Bearer {self.token}",
             "http.lowSpeedLimit": "1",
@@ -68,6 +71,25 @@ class ProcessClient(Client):
         variables |= {"GIT_SSL_CAINFO": str(options.ca_file)} if options.ca_file else {}
         self._environment = make_environment(variables)
 
+    def join_host(self, host: ClientHost) -> Self:
+        self._host = host
+        self._environment |= host.environment
+        if host.is_signed_in:
+            del self._environment["WEIR_TOKEN"]
+            self._environment["GIT_CONFIG_VALUE_0"] = ""  # That of http.extraHeader.
+        return self
+
+    def use_programs(self, directory: Path) -> Self:
+        """Later commands run the `weir` and the remote helper of `directory`."""
+        self.weir_program = str(directory / "weir")
+        self._environment["PATH"] = f"{directory}{os.pathsep}{os.environ['PATH']}"
+        return self
+
+    def choose_node(self) -> str:
+        """A host's clients use one URL, since the host store has a part for each."""
+        nodes = self.context.options.node_urls
+        return nodes[self._host.index % len(nodes)] if self._host else super().choose_node()
+
     def set_proxy(self, url: str) -> None:
         self._environment |= {"https_proxy": url, "no_proxy": ""}
 
@@ -79,7 +101,7 @@ class ProcessClient(Client):
         Without that, a command that hangs raises TimeoutError, whatever fault is in force.
         """
         with subprocess.Popen(
-            arguments,
+            [*(self._host.command_prefix if self._host else []), *arguments],
             cwd=self.directory,
             env=self._environment,
             stdin=subprocess.DEVNULL,

@@ -141,12 +141,16 @@ class Workload:
         self.start_client(PollerProcess(self.context, f"poller-{len(self._threads)}", node))
         self.start_client(PushingClient(self.context, f"pusher-{len(self._threads)}", node))
 
+    def start_host_faults(self, host: ClientHost, has_mount: bool) -> None:
+        """The host's daemon is stopped at the end."""
+        self._hosts.append(HostFaultClient(self.context, host, has_mount))
+        self.start_client(self._hosts[-1])
+
     def _start_host(self, host: ClientHost) -> None:
         has_mount = _HAS_FUSE and host.index % 2 == 0
         for index, client_type in enumerate(_HOST_CLIENT_TYPES + [VirtualClient] * has_mount):
             self.start_client(client_type(self.context, f"{host.name}-{index}").join_host(host))
-        self._hosts.append(HostFaultClient(self.context, host, has_mount))
-        self.start_client(self._hosts[-1])
+        self.start_host_faults(host, has_mount)
 
     def _run_admin(self, *arguments: str) -> bytes:
         url = self.context.options.node_urls[0]

@@ -8,7 +8,6 @@ from fault.record import Kind, Outcome, Update
 from fault.workload.context import Context
 from fault.workload.light_client import LightClient
 from fault.workload.weir_client import WeirClient, make_command_error
-from support.programs import find_program
 from support.waiting import wait_until
 
 _MAX_COMMAND_SECONDS = 15.0
@@ -42,7 +41,7 @@ class WatchClient(WeirClient):
     def watch_refs(self, max_seconds: float = _MAX_COMMAND_SECONDS) -> Outcome:
         self.directory.mkdir(exist_ok=True)
         url = self.context.get_repository_url(self.choose_node())
-        command = [str(find_program("weir")), "--json", "watch", "--url", url, "--from", "0"]
+        command = [self.weir_program, "--json", "watch", "--url", url, "--from", "0"]
         command += ["--position-file", str(self._position_file)]
         command += ["--count", str(self.random.choice(_UPDATE_COUNTS))]
         with self.record(Kind.WATCH, identity=f"{self.name}/{self._stream_index}") as event:

@@ -2,15 +2,13 @@
 
 import signal
 import subprocess
-from typing import Callable, Optional, Self
+from typing import Callable, Optional
 
 from fault.record import Kind, Outcome, Update
 from fault.workload.connection import RequestError
 from fault.workload.context import MAIN_REF, SHARED_REFS
-from fault.workload.host import ClientHost
 from fault.workload.process_client import ProcessClient, get_branch_name
 from support.packs import GitObject
-from support.programs import find_program
 
 _OUTCOMES_BY_EXIT_CODE = {
     4: Outcome.NOT_FOUND,
@@ -34,7 +32,6 @@ class WeirClient(ProcessClient):
     tool = "weir"
     # The nodes of successful clones. `weir` uses a cached node list only for the node that gave it.
     _cached_nodes: frozenset[str] = frozenset()
-    _host: Optional[ClientHost] = None
 
     def run(self) -> None:
         try:
@@ -42,16 +39,6 @@ class WeirClient(ProcessClient):
         finally:
             if not self._host:
                 self.run_weir("daemon", "stop")
-
-    def join_host(self, host: ClientHost) -> Self:
-        self._host = host
-        self._environment |= host.environment
-        return self
-
-    def choose_node(self) -> str:
-        """A host's clients use one URL, since the host store has a part for each."""
-        nodes = self.context.options.node_urls
-        return nodes[self._host.index % len(nodes)] if self._host else super().choose_node()
 
     def get_operation_weights(self) -> dict[Callable[[], object], float]:
         operations: dict[Callable[[], object], float] = {
@@ -68,7 +55,7 @@ class WeirClient(ProcessClient):
 
     def run_weir(self, *arguments: str) -> bytes:
         self.directory.mkdir(exist_ok=True)
-        result = self.run_process([str(find_program("weir")), *arguments])
+        result = self.run_process([self.weir_program, *arguments])
         if result.returncode != 0:
             raise make_command_error(arguments[2 if arguments[0] == "-C" else 0], result)
         return result.stdout
@@ -77,7 +64,7 @@ class WeirClient(ProcessClient):
         """Sends SIGKILL after a random delay. Returns whether the command was still running."""
         self.directory.mkdir(exist_ok=True)
         delay_seconds = self.random.uniform(0, _MAX_KILL_DELAY_SECONDS)
-        command = [str(find_program("weir")), *arguments]
+        command = [self.weir_program, *arguments]
         if self.run_process(command, delay_seconds).returncode != -signal.SIGKILL:
             return False
         with self.record(Kind.FETCH, action=arguments[0], outcome=Outcome.KILLED):

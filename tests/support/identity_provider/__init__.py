@@ -81,12 +81,18 @@ class IdentityProvider:
         raise AssertionError(f"the provider shows more than {MAX_FORM_COUNT} forms: {page}")
 
 
+def install_identity_provider() -> Path:
+    """Returns the directory of its packages."""
+    return run_installer("install-npm-packages", str(Path(__file__).parent), "identity-provider")
+
+
 @contextlib.contextmanager
-def run_identity_provider(tls_directory: Path, urls: list[str]) -> Iterator[IdentityProvider]:
+def run_identity_provider(
+    tls_directory: Path, urls: list[str], address: str = "127.0.0.1"
+) -> Iterator[IdentityProvider]:
     """Serves with the node certificate in `tls_directory`. `urls` belong to its client."""
-    script = Path(__file__).with_name("server.mjs")
-    packages = run_installer("install-npm-packages", str(script.parent), "identity-provider")
-    command = ["node", script, packages, tls_directory / "node.pem", tls_directory / "node-key.pem"]
+    command = ["node", Path(__file__).with_name("server.mjs"), address, install_identity_provider()]
+    command += [tls_directory / "node.pem", tls_directory / "node-key.pem"]
     command += [f"{url}/" for url in urls]
     with subprocess.Popen(
         list(map(str, command)), stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
@@ -97,6 +103,22 @@ def run_identity_provider(tls_directory: Path, urls: list[str]) -> Iterator[Iden
             yield IdentityProvider(line.split()[1], tls_directory / "ca.pem")
         finally:
             process.kill()
+
+
+def format_sign_in_config(issuer: str, ca_file: Path, token_lifetime: str) -> str:
+    """Returns a voter's TOML tables. The workload rule accepts the subjects repo:game:*."""
+    return f"""
+        [sign_in]
+        issuer = "{issuer}"
+        client_id = "{CLIENT_ID}"
+        token_lifetime = "{token_lifetime}"
+        ca = "{ca_file}"
+        [[sign_in.workloads]]
+        issuer = "{issuer}"
+        audience = "weir-ci"
+        subject = "repo:game:*"
+        identity = "ci"
+        """
 
 
 class SignInCluster(SecureCluster):
@@ -119,27 +141,15 @@ class SignInCluster(SecureCluster):
 def run_sign_in_cluster(
     directory: Path, token_lifetime: str = "1h", **options: Any
 ) -> Iterator[SignInCluster]:
-    """`options` are those of `Cluster`. The workload rule accepts the subjects repo:game:*."""
+    """`options` are those of `Cluster`."""
     with Cluster(directory, has_authentication=True, **options) as cluster:
         assert cluster.tls_directory is not None
         urls = [node.url for node in cluster.nodes]
         with run_identity_provider(cluster.tls_directory, urls) as provider:
             cluster.stop()
+            ca_file = cluster.tls_directory / "ca.pem"
             for voter in cluster.voters:
                 with voter.config.open("a") as config:
-                    config.write(
-                        f"""
-                        [sign_in]
-                        issuer = "{provider.issuer}"
-                        client_id = "{CLIENT_ID}"
-                        token_lifetime = "{token_lifetime}"
-                        ca = "{cluster.tls_directory}/ca.pem"
-                        [[sign_in.workloads]]
-                        issuer = "{provider.issuer}"
-                        audience = "weir-ci"
-                        subject = "repo:game:*"
-                        identity = "ci"
-                        """
-                    )
+                    config.write(format_sign_in_config(provider.issuer, ca_file, token_lifetime))
             cluster.start()
             yield SignInCluster(cluster, provider)

@@ -1,6 +1,6 @@
-// Runs oidc-provider on loopback, and prints its issuer. POST /control changes its accounts and
+// Runs oidc-provider on ADDRESS, and prints its issuer. POST /control changes its accounts and
 // keys, starts an outage, or signs any claims.
-// Usage: node server.mjs PACKAGE_DIRECTORY CERTIFICATE_FILE KEY_FILE REDIRECT_URI...
+// Usage: node server.mjs ADDRESS PACKAGE_DIRECTORY CERTIFICATE_FILE KEY_FILE REDIRECT_URI...
 
 import { randomUUID } from "node:crypto";
 import { readFileSync } from "node:fs";
@@ -8,14 +8,14 @@ import { createServer } from "node:https";
 import { createRequire } from "node:module";
 import { json } from "node:stream/consumers";
 
-const [packageDirectory, certificateFile, keyFile] = process.argv.slice(2);
+const [address, packageDirectory, certificateFile, keyFile] = process.argv.slice(2);
 const require = createRequire(`${packageDirectory}/`);
 const { default: Provider } = await import(require.resolve("oidc-provider"));
 const jose = require("jose");
 
 const DAY_SECONDS = 86400;
 const DEVICE_GRANT = "urn:ietf:params:oauth:grant-type:device_code";
-const redirectUris = process.argv.slice(5);
+const redirectUris = process.argv.slice(6);
 const accounts = new Map();
 const requestCounts = {};
 let issuer, signingKey, handleProviderRequest;
@@ -90,8 +90,8 @@ const server = createServer(tlsOptions, async (request, response) => {
     handleProviderRequest(request, response);
   }
 });
-server.listen(0, "127.0.0.1", async () => {
-  issuer = `https://127.0.0.1:${server.address().port}`;
+server.listen(0, address, async () => {
+  issuer = `https://${address}:${server.address().port}`;
   await rotateKey();
   console.log(`issuer ${issuer}`);
 });
