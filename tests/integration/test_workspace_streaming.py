@@ -1,8 +1,13 @@
 """Checkouts that build files from deltas, or write them while their blobs arrive."""
 
+import collections
+import contextlib
+import functools
 import os
 import random
+import select
 import threading
+import urllib.parse
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -149,6 +154,76 @@ def test_concurrent_syncs_download_once_and_leave_a_bounded_store(git, start_clu
         assert read_working_tree(workspace.path) == origin.read_git_checkout("main")
     piece_sizes = [piece.stat().st_size for piece in (tmp_path / "cache").glob("**/responses/*")]
     assert 16 << 20 < sum(piece_sizes) <= 32 << 20
+
+
+def wait_for_disconnection(connection, timeout_seconds):
+    poller = select.poll()
+    poller.register(connection, select.POLLRDHUP)
+    return bool(poller.poll(1000 * timeout_seconds))
+
+
+class SilentPieceScript:
+    """Never answers the first request for a piece, and records who requests each piece."""
+
+    def __init__(self, client_count):
+        self.clients_by_piece = collections.defaultdict(set)
+        self.hedge_nodes = set()  # Those that got the request while its first copy was open.
+        self.silent_node = self._silent_piece = self._silent_connection = None
+        self._plan_barrier = threading.Barrier(client_count, timeout=120)
+        self._planned_clients = set()
+        self._lock = threading.Lock()
+
+    def answer_request(self, client_index, request, forward):
+        target = urllib.parse.urlsplit(request.path)
+        if target.path.endswith("/bundle-plan") and client_index not in self._planned_clients:
+            self._planned_clients.add(client_index)
+            self._plan_barrier.wait()
+        if "/bundle-piece/" not in target.path:
+            return forward()
+        with self._lock:
+            self.clients_by_piece[target.path].add(client_index)
+            is_first = self._silent_piece is None
+            if is_first:
+                self.silent_node, self._silent_piece = target.netloc, target.path
+                self._silent_connection = request.connection
+            elif target.path == self._silent_piece and self._is_first_copy_open():
+                self.hedge_nodes.add(target.netloc)
+        if is_first:
+            wait_for_disconnection(request.connection, 120)
+            with self._lock:
+                self._silent_connection = None
+            return 503, b"the client has cancelled the request"
+        return forward()
+
+    def _is_first_copy_open(self):
+        return self._silent_connection and not wait_for_disconnection(self._silent_connection, 0)
+
+
+def test_concurrent_syncs_share_the_answer_to_a_hedged_request(cluster, origin, tmp_path):
+    generator = random.Random(5)
+    commits = [
+        origin.commit({f"{i % 7}/{i}": generator.randbytes(40_000) for i in range(200)})
+        for _ in range(2)
+    ]
+    env = WITHOUT_BLOBS | {"XDG_CACHE_HOME": str(tmp_path / "cache")}
+    workspaces = [origin.clone("--revision", commits[0], name=name, env=env) for name in "abc"]
+    for workspace in workspaces:
+        workspace.run("fetch", "-q", "origin", "main")
+    script = SilentPieceScript(len(workspaces))
+
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor() as pool:
+        syncs = []
+        for index, workspace in enumerate(workspaces):
+            answer = functools.partial(script.answer_request, index)
+            proxy = stack.enter_context(ScriptedProxy(cluster, answer))
+            proxy_env = env | {"http_proxy": proxy.url}
+            syncs.append(pool.submit(workspace.get_json, "sync", "main", env=proxy_env))
+
+    for workspace, sync in zip(workspaces, syncs):
+        sync.result()
+        assert read_working_tree(workspace.path) == origin.read_git_checkout("main")
+    assert script.hedge_nodes and script.silent_node not in script.hedge_nodes
+    assert {len(clients) for clients in script.clients_by_piece.values()} == {1}
 
 
 @pytest.mark.parametrize("is_touched", [False, True])
