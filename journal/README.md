@@ -420,6 +420,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [`weir admin ref restore` reverts a locked file](bugs/ref-restore-ignores-lock.md)
 - [`git fetch --refetch` fetches only new commits](bugs/refetch-fetches-only-new-commits.md)
 - [The refusal of a former voter advised emptying the directory with the only copy](bugs/refusal-of-former-voter-advises-data-loss.md)
+- [A refusal sent a host to another tracker](bugs/refusal-splits-swarm.md)
 - [A refused read broke a mount's next offline start](bugs/refused-read-discards-saved-sizes.md)
 - [A refused submit makes a restore fail for good](bugs/refused-submit-aborts-restore.md)
 - [A refused transfer lost its age, and could starve](bugs/refused-transfer-starves.md)

@@ -100,3 +100,12 @@ By a model that had made none of them, at load averages of 80 to 150 on 32 cores
 | `jitter.cpp` | Only adds delays, under `--jitter` | |
 
 Another model read the change to `corrupt`: it alters one byte in each 16 KiB of a write, as it did when each write had that size.
+
+## A storm that took a second copy
+
+`test_a_storm_receives_each_byte_once` failed under load, and [the system is fixed](bugs/refusal-splits-swarm.md). The test also depended on time: a host whose hedge wins, after 1 s of silence, claims at another tracker by design.
+One of 39 starved storms had such a hedge. So the test now has one voter. Its hosts, files, faults and bounds are unchanged. It no longer shows that hosts agree on one of three trackers; the file's other tests and two new unit tests do.
+It still depends on a host not being silent for 2 s, and on the probe of the nodes. Neither cost a copy in 67 starved storms. Eight copies at once passed with random delays, on three cores at a load average of 280. Nobody else has checked this change.
+
+`test_concurrent_syncs_share_the_answer_to_a_hedged_request` covers the hedges that the test of concurrent syncs lost with its second voter. A proxy never answers the first request for a piece. The test requires a second request
+at another node while the first is open, the right files, and that only one of three syncs requests each piece. It counts clients, so further hedges under load change nothing.

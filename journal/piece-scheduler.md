@@ -92,4 +92,20 @@ A host of the chain has one connected source, so none looks slow beside another;
 
 A lost tracker costs about its failover time. For 1,500 hosts and two seeds, with the hosts' faults, p99 grew by 73 and 100% with 2 s, by 34 and 53% with 1 s, and by 6 and 47% with none.
 
+**Shorter delays do not reach 30%.** These are means of six seeds' p99, for 200 hosts that claim 220 pieces of 90 MB within 0.4 s. With no fault it is 1.62 s. A slow host has 2% of a link.
+
+| Delay of the probe, and of the second source | Slow host at position 0 | 1 | 2 | 3 | Copies from the nodes with no fault |
+|---|---|---|---|---|---|
+| **3 s and 2 s** | 4.77 | 3.58 | 2.71 | 2.61 | 1.000 |
+| 1.5 s and 1 s | 4.32 | 3.87 | 2.72 | 2.61 | 1.000 |
+| 0.75 s and 0.5 s | 3.84 | 3.64 | 2.71 | 2.61 | 1.006 |
+
+| Failover of a tracker that is lost | **2 s** | 1 s | 0.5 s |
+|---|---|---|---|
+| When half of the hosts have claimed | 3.75 | 2.75 | 2.25 |
+| After the last claim | 1.62 | 1.62 | 1.62 |
+
+The values in bold stay. A quarter of the delays saves 0.9 s in one of four positions, and starts probes in healthy storms, whose download takes 1.3 to 1.8 s on real machines. A claim's timeout cannot fall to 1 s: a node's keepalive comes once a second,
+and a tracker may wait 0.7 s for a lost node's key. The added 1 to 3 s are 18 to 57% of a whole sync of 5.5 s, by estimate. They need a slow host among the first four, or the tracker's loss during the claims.
+
 Thirty real agents on loopback, with a fifth faulty, took 1, 1, 2, 2 and 4 copies from the node. Four of the five extra copies went to agents whose own daemon had been paused, and one followed a killed first host.

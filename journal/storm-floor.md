@@ -62,3 +62,9 @@ A model that had not written the floor tried five changes, each alone, in one st
 - The best, `O_DIRECT`, needed 7 to 9% less CPU time than the unchanged runs around it. That is half of the difference between the unchanged runs, and it must lose where the bases are cached. So the floor may be a tenth too slow, and no attempt showed more.
 - **Wrong guess:** I expected a large gain from writing 15% fewer bytes, and from keeping pages out of reclaim. The cost follows the 40,000 files and their requests, and both changes added requests.
 - The floor also gets slower after its first storm here, and its write requests grow by a quarter in eight. It keeps no state but the files, so at least a part of [Weir's slowdown](storm-table.md#the-slowdown-from-storm-to-storm) is the machine's.
+
+## Without a download
+The followers' target needs a floor that has its bytes. With `--follow`, each agent machine builds its agents' streams from its own repository and flushes them before the barrier, and `weir-floor` reads those files in place of its connections.
+Downloading them ahead would have needed a second run of the relay, for the same files. The timed process still starts, loads its key, and copies the streams out of the page cache.
+
+One agent of `full`, on three shared cores and tmpfs, took 0.75 s with its download and 0.59 s without, on two different merges. That run only shows that the mode works: no connection was opened, and every file had its hash.

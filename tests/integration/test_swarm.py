@@ -197,9 +197,13 @@ def count_bytes(files):
 @pytest.mark.parametrize(
     "faults", [[], [signal.SIGKILL, signal.SIGSTOP, damage_pieces]], ids=["healthy", "faulty"]
 )
-def test_a_storm_receives_each_byte_once(origin, add_host, faults):
+def test_a_storm_receives_each_byte_once(git, start_cluster, tmp_path, add_host, faults):
+    # With several voters, a host leaves one that is silent for 1 s, and claims at another tracker.
+    private = start_cluster(voters=1)
+    (tmp_path / "private").mkdir()
+    origin = Origin(git, tmp_path / "private", private.get_url(private.create_repository()))
     origin.commit(make_files(0))
-    hosts = [add_host(f"host{index}") for index in range(9)]
+    hosts = [add_host(f"host{index}", origin) for index in range(9)]
     with ThreadPoolExecutor(len(hosts)) as pool:
         list(pool.map(lambda host: host.clone("--agent"), hosts))
     files = make_bulk_files(1)
