@@ -6,7 +6,7 @@ An independent check of bundles, transfer between hosts, the host store, the sin
 
 | Promise | Result |
 |---|---|
-| A sync that exits with 0 has the commit's files, whatever a job, a kill, a full disk or a power loss has left | Broken in three ways. Two are fixed, and a job's own write before a power loss is open |
+| A sync that exits with 0 has the commit's files, whatever a job, a kill, a full disk or a power loss has left | Broken in three ways, all fixed |
 | `--force` ends at the server's commit whatever the last job left | Broken in three ways by permissions, all fixed |
 | An unforced sync loses no save | Broken under a pause of 45 s, fixed but for one file on each thread |
 | `weir verify` exits with 8 only for damage | Broken, fixed |
@@ -82,11 +82,22 @@ an unfiltered one, also by `weir verify --clean`. And a file with its blob's siz
 The size limit now holds only for files that the exact stamp covers. The stamp also has the checksum of the attributes alone, and if that differs every file is read once.
 Dropping the second shortcut altogether would hash each directory that an unforced sync has touched. `test_forced_sync_applies_the_driver_that_an_unforced_one_has_changed`.
 
-### A forced sync keeps what a job wrote just before a power loss (open)
+### A forced sync kept what a job wrote just before a power loss
 
 The same state as in the first find, but written by the job, so no intent log shows it. The checker hit it on XFS, with an overwrite and a truncation, and `fdatasync` gives it at will on ext4.
-Nothing in the workspace tells an unclean shutdown from a clean one. The only fix that we see is to hash every file in the first forced sync of each boot, which agents that start from an image would pay for in every job.
-It was not built. `weir verify` finds the file. `forced-sync-misses-overwrite-before-power-loss`.
+Nothing in the workspace tells an unclean shutdown from a clean one, so a forced sync now hashes every file unless the exact stamp has this boot's id. A submodule has its own stamp.
+The stamp needs no flush: an absent or torn one counts as another boot's. `forced-sync-misses-overwrite-before-power-loss`.
+
+| A forced sync of one file, three cores at a load average near 200 | CPU-seconds | Seconds |
+|---|---|---|
+| 40,000 files of 240 MB, another boot's stamp and a cold cache | 1.79, 1.68, 1.60 | 2.6, 2.7, 2.6 |
+| The next sync | 0.23, 0.24, 0.28 | 0.24, 0.20, 0.29 |
+| 32 files of 16 MiB, another boot's stamp and a cold cache | 0.43, 0.43, 0.41 | 0.8, 0.8, 0.6 |
+| The next sync | 0.04, 0.04, 0.04 | 0.06, 0.26, 0.07 |
+| 40,000 files within one boot, before and after the fix: medians of 15 alternating runs | 0.258 and 0.261 | |
+
+A disk that is cut off and mounted again within one boot is still missed: `forced-sync-misses-overwrite-before-remount`. The unique mount id would show that, but it also differs in each new container,
+so an agent that runs each job in one would hash its tree for every job.
 
 ### A sync aborted without a free descriptor
 

@@ -1,5 +1,6 @@
 #include "client/workspace/checkout/checkout_planner.h"
 
+#include "client/workspace/checkout/exact_stamp.h"
 #include "client/workspace/checkout/name_conflicts.h"
 #include "client/workspace/checkout/preconditions.h"
 #include "client/workspace/history/revision.h"
@@ -43,7 +44,7 @@ std::future<void> CheckoutPlanner::read_index(bool is_recovery) {
 // (journal/agent-critical-path.md).
 void CheckoutPlanner::create_plan() {
   plan_with_all_trees();
-  if (std::exchange(has_uncompared_files_, false) && compare_files(/*resets_permissions=*/true)) {
+  if (std::exchange(has_uncompared_files_, false) && compare_files({})) {
     plan_with_all_trees();
   }
   if (intent_.is_forced) {
@@ -105,19 +106,20 @@ void CheckoutPlanner::read_index_to_discard(bool is_recovery) {
     reset_directory_permissions(tree_, old_index_);
   }
   // After an interruption or a power loss, the inspection alone would trust too many files.
-  has_uncompared_files_ = !is_recovery && settings_.trusts_stat_data;
+  const bool trusts_stat_data =
+      settings_.trusts_stat_data && has_stamp_of_this_boot(repository_.get_directory());
+  has_uncompared_files_ = !is_recovery && trusts_stat_data;
   if (!has_uncompared_files_) {
-    compare_files(/*resets_permissions=*/!is_recovery);
+    compare_files({.trusts_stat_data = trusts_stat_data, .resets_permissions = !is_recovery});
   }
 }
 
-bool CheckoutPlanner::compare_files(bool resets_permissions) {
-  DirtyCheckResult result = mark_dirty_records(repository_.get_directory(), tree_,
-                                               {.assumes_unchanged = options_.assumes_unchanged,
-                                                .trusts_stat_data = settings_.trusts_stat_data,
-                                                .resets_permissions = resets_permissions,
-                                                .skipped_changes = plan_.changes},
-                                               old_index_);
+bool CheckoutPlanner::compare_files(DirtyCheckOptions options) {
+  options.assumes_unchanged = options_.assumes_unchanged;
+  options.trusts_page_cache = settings_.trusts_stat_data;
+  options.skipped_changes = plan_.changes;
+  DirtyCheckResult result =
+      mark_dirty_records(repository_.get_directory(), tree_, options, old_index_);
   unproven_files_ = std::move(result.unproven_records);
   return result.has_changed_record;
 }

@@ -45,7 +45,7 @@ class CheckoutPlanner {
   PlanOptions create_options() const;
   void read_index_to_discard(bool is_recovery);
   // Returns whether it changed a record of the old index.
-  bool compare_files(bool resets_permissions);
+  bool compare_files(DirtyCheckOptions options);
   void plan_with_all_trees();
   WorkingTreePlan plan_within_limits();
 

@@ -148,8 +148,11 @@ DirtyCheckResult mark_dirty_records(const GitDirectory& git_directory, const Wor
         is_unfiltered(tree, attributes, entry, record, /*reads_any_size=*/is_unproven)) {
       return false;
     }
-    if (!options.trusts_stat_data) {
+    if (!options.trusts_page_cache) {
       return has_version_on_disk(comparator, entry, record);
+    }
+    if (!options.trusts_stat_data) {
+      return comparator.has_version(entry, record);
     }
     // A filter driver or an encoding of the former attributes may have kept the size.
     const bool needs_content =

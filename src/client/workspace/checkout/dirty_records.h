@@ -9,7 +9,8 @@ namespace weir::client {
 
 struct DirtyCheckOptions {
   bool assumes_unchanged = false;  // The assume-unchanged bit of the records that are not dirty.
-  bool trusts_stat_data = true;    // If false, every file is read from the disk.
+  bool trusts_stat_data = true;    // If false, every file is read.
+  bool trusts_page_cache = true;   // If false, every file is read from the disk.
   bool resets_permissions = true;  // Of the files, before the comparison.
   // Also marks each file of a filter driver that holds its blob as stored, as after a checkout that
   // has skipped the driver. Only running the driver tells whether that content is right.

@@ -6,6 +6,7 @@
 #include "client/store/paths.h"
 #include "client/store/staged_file.h"
 #include "platform/file_system.h"
+#include "platform/process.h"
 #include "util/codec.h"
 #include "util/error.h"
 
@@ -43,6 +44,12 @@ void visit_runs(uint64_t attribute_checksum, const EncodedIndex& index,
 
 }  // namespace
 
+bool has_stamp_of_this_boot(const GitDirectory& directory) {
+  const std::string boot_id = read_boot_id();
+  return !boot_id.empty() && read_checksum_list(directory.git_dir / kStampName, kHeader)
+                                 .contains(compute_checksum(boot_id));
+}
+
 StampCoverage read_exact_stamp(const GitDirectory& directory, const WorkingDirectory& tree,
                                const EncodedIndex& index) {
   const absl::flat_hash_set<uint64_t> checksums =
@@ -59,6 +66,7 @@ StampCoverage read_exact_stamp(const GitDirectory& directory, const WorkingDirec
 void write_exact_stamp(const GitDirectory& directory, const WorkingDirectory& tree,
                        const EncodedIndex& index) {
   Bytes content(kHeader);
+  Encoder(content).write_fixed(compute_checksum(read_boot_id()));
   const uint64_t attribute_checksum = compute_attribute_checksum(tree, index);
   Encoder(content).write_fixed(attribute_checksum);
   visit_runs(attribute_checksum, index, [&](size_t /*record_count*/, uint64_t checksum) {
