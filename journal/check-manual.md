@@ -16,12 +16,13 @@ Each procedure ran once with f3284272, on three voters and an edge on loopback, 
 - `weir sync` refused the rewritten branch and named `--drop-removed`, which removed the file.
 - A stock clone merged the old history with `git pull --no-rebase`. The rule refused its push, and the server its submit.
 - **After the retention period the same submit landed, with the secret.** The server knows a removed commit only for that period. The procedure therefore says to change the secret first, and to clone again.
-  A lasting list of refused ids would close this, and was not built.
+  A lasting list of refused ids would close this, and was not built: it is new replicated state, which needs a bound, a place in backups, and an answer for erasure, which promises that nothing of the commit stays.
+  A ref that kept the commit would keep the secret too. `old-clone-submits-removed-commit-after-retention`.
 
 ## The reported faults
 
 Scripts outside the project reproduce 20 faults that were reported against 0.5.0, in daily work, imports and mounts. All 20 passed with that build, and Git 2.56 for those that need it.
 
-## Left
+## A wrong warning
 
-`weir status` in a new `--agent` workspace at a commit id warns that no fetched branch reaches HEAD, and advises `weir pin`, although that commit is the tip of the default branch.
+`weir status` in a new `--agent` workspace at a commit id advised `weir pin`, although that commit was the tip of the default branch: such a workspace fetches no ref. It now asks the server before it warns.

@@ -181,6 +181,14 @@ def test_status_warns_of_a_force_pushed_base(origin, workspace, commits):
     assert result.returncode == 4 and "never pushed" in result.stderr
 
 
+def test_status_of_an_agent_warns_only_once_no_ref_reaches_its_commit(origin, commits):
+    base = origin.commit({"art/file": "dropped"}, branch="topic", parent=commits[-1])
+    agent = origin.clone("--agent", "--revision", base, name="agent")
+    assert "weir pin" not in agent.run_weir("status").stdout
+    origin.commit({"art/file": "rewritten"}, branch="topic", parent=commits[-1])
+    assert f"warning: HEAD rests on commit {base}" in agent.run_weir("status").stdout
+
+
 def test_pins_outlast_retention_and_expiry_names_the_paths(git, start_cluster, tmp_path):
     cluster = start_cluster(retention="10s")
     origin = Origin(git, tmp_path, cluster.get_url(cluster.create_repository()))

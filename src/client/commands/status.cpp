@@ -2,6 +2,7 @@
 
 #include <tbb/parallel_for_each.h>
 
+#include "client/promises/pins.h"
 #include "client/promises/survey.h"
 #include "client/store/promisor_objects.h"
 #include "client/workspace/checkout/preconditions.h"
@@ -95,6 +96,20 @@ std::optional<std::vector<HeldLock>> find_relevant_locks(LocalRepository& reposi
   }
 }
 
+// A workspace that syncs by commit id fetches no ref that would show that the server keeps a base.
+void erase_reachable_bases(ObjectFetcher& fetcher, std::vector<ExpiringBase>& bases) {
+  std::vector<git::ObjectId> ids(bases.size());
+  std::ranges::transform(bases, ids.begin(), &ExpiringBase::commit);
+  try {
+    ids = find_unreachable_objects(fetcher.get_repository().get_algorithm(), fetcher.get_remote(),
+                                   ids, get_deadline_after(kServerTimeout));
+  } catch (const Error&) {
+    return;  // The warning then says only what the fetched refs show.
+  }
+  std::erase_if(
+      bases, [&](const ExpiringBase& base) { return std::ranges::count(ids, base.commit) == 0; });
+}
+
 }  // namespace
 
 WorkspaceStatus get_status(LocalRepository& repository, ObjectFetcher& fetcher,
@@ -135,6 +150,9 @@ WorkspaceStatus get_status(LocalRepository& repository, ObjectFetcher& fetcher,
   status.expiring_bases = find_uncovered_work(repository, [&](const auto& tips) {
     return find_expiring_bases(repository, list_local_work(repository, true), tips);
   });
+  if (status.locks) {
+    erase_reachable_bases(fetcher, status.expiring_bases);
+  }
   status.following = get_follow_status(
       repository, fetcher,
       status.locks ? std::optional(get_deadline_after(kServerTimeout)) : std::nullopt);

@@ -228,7 +228,7 @@ void unpin_objects(LocalRepository& repository, ObjectFetcher& fetcher, const Id
 }
 
 IdList find_unreachable_objects(git::HashAlgorithm algorithm, Remote& remote,
-                                std::span<const git::ObjectId> ids) {
+                                std::span<const git::ObjectId> ids, Deadline deadline) {
   // An empty body would parse as "all are reachable", so each request ends with an id that no
   // object has, and the response must end with it too.
   const git::ObjectId sentinel_id = git::hash_bytes(algorithm, "no object");
@@ -241,8 +241,8 @@ IdList find_unreachable_objects(git::HashAlgorithm algorithm, Remote& remote,
     const Bytes body = request.SerializeAsString();
     Bytes buffer;
     remote.download(
-        {.endpoint = std::string(wire::kReachabilityEndpoint), .body = body}, buffer,
-        [&](ByteView bytes) {
+        {.endpoint = std::string(wire::kReachabilityEndpoint), .body = body, .deadline = deadline},
+        buffer, [&](ByteView bytes) {
           const auto response =
               parse_message<wire::proto::ReachabilityResponse>(bytes, ErrorCode::corruption);
           const IdList answer = wire::split_ids(algorithm, response.unreachable_ids());

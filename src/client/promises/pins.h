@@ -22,7 +22,8 @@ void unpin_objects(LocalRepository& repository, ObjectFetcher& fetcher,
 
 // Returns those of `ids` that no current ref of the server reaches, in their order.
 std::vector<git::ObjectId> find_unreachable_objects(git::HashAlgorithm algorithm, Remote& remote,
-                                                    std::span<const git::ObjectId> ids);
+                                                    std::span<const git::ObjectId> ids,
+                                                    Deadline deadline = Deadline::max());
 
 // Keeps what find_local_work() lists available. Of that which no ref of the server reaches, it pins
 // the bases and the absent blobs, or downloads the blobs if they are many. It copies local objects
