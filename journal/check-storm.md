@@ -107,7 +107,7 @@ With 262 large files under a limit of 256 descriptors, the piece scheduler's rea
 
 Git opens `.gitattributes`, `.gitignore` and `.gitmodules` without checking their type. A forced sync now removes such a pipe before it starts a Git that would open it: above each file of a filter driver, in the untracked directories of a clean, and in submodules.
 Other commands name it. Profiles are read from the commit, and were not affected. A check of every directory in each sync was rejected for its three calls a directory, so a sync with no filter, clean or submodule pays nothing.
-For the same reason `weir status` still blocks, as `git status` does, on a pipe below the root. `test_special_control_files.py` also showed that a clean left the empty directories that an untracked `.gitignore` had hidden, which is fixed.
+For the same reason `weir status` and the editing commands search below the root only once their `git status` has run for 3 s. They open each pipe for writing, which succeeds only if Git waits for it, and lets Git end. `test_special_control_files.py` also showed that a clean left the empty directories that an untracked `.gitignore` had hidden, which is fixed.
 
 ### `git gc` fails after a kill (open)
 

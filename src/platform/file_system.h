@@ -37,6 +37,10 @@ void copy_tree(const Path& source, const Path& destination);
 // Swaps the two entries atomically. Linux only, like the mounts that need it.
 void exchange_entries(const Path& left, const Path& right);
 
+// Gives an end of file to each process that waits to open the named pipe `path` for reading.
+// Returns false if there is none, and always on Windows.
+bool try_wake_pipe_readers(const Path& path);
+
 // Makes a file's content or a directory's entries durable, unless `path` is absent.
 void sync_entry_if_exists(const Path& path);
 

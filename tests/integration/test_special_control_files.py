@@ -72,6 +72,8 @@ def test_a_clean_does_not_block_on_a_pipe_that_an_untracked_rule_hid(origin):
     [
         *((["status"], name) for name in CONTROL_FILE_NAMES),
         (["submit", "-m", "Edit", "src/deep/edited.txt"], "src/.gitignore"),
+        (["submit", "-m", "Edit"], "src/deep/.gitignore"),
+        (["revert", "src"], "src/deep/.gitignore"),
         (["sync"], "src/deep/.gitattributes"),
         (["verify", "--clean"], "new/deep/.gitignore"),
     ],
@@ -86,3 +88,13 @@ def test_other_commands_name_the_pipe_and_keep_it(origin, arguments, path):
     assert result.returncode == 3 and f"'{path}' is a pipe" in result.stderr
     assert (workspace.path / path).is_fifo()
     assert (workspace.path / "src/deep/changed.txt").read_text() == "2"
+
+
+@pytest.mark.parametrize("options", [(), ("--virtual",)], ids=["real", "virtual"])
+def test_status_names_a_pipe_below_the_root(origin, daemon, options):
+    origin.commit({".gitignore": "output\n", "src/deep/file": "1"})
+    workspace = origin.clone(*options)
+    for directory in ("src/deep", "output"):
+        replace_with_pipe(workspace.path / directory / ".gitignore")
+    warning = "cannot list the new files: 'src/deep/.gitignore' is a pipe"
+    assert warning in workspace.run_weir("status").stderr

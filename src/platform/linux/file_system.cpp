@@ -105,6 +105,13 @@ std::error_code change_directory(const Path& path) {
   return error;
 }
 
+bool try_wake_pipe_readers(const Path& path) {
+  std::error_code error;
+  return std::filesystem::is_fifo(path, error) &&
+         FileDescriptor(::open(path.c_str(), O_WRONLY | O_NONBLOCK | O_NOFOLLOW | O_CLOEXEC))
+             .is_open();
+}
+
 void check_workspace_location(const Path& /*path*/) {}
 
 uint64_t read_dirty_bytes() {

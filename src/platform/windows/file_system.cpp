@@ -151,6 +151,10 @@ void check_workspace_location(const Path& path) {
   }
 }
 
+bool try_wake_pipe_readers(const Path& /*path*/) {
+  return false;
+}
+
 uint64_t read_dirty_bytes() {
   return 0;
 }

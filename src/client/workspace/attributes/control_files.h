@@ -1,7 +1,9 @@
 // Git opens .gitattributes, .gitignore and .gitmodules without checking their type, so it blocks
-// indefinitely on a named pipe with such a name. These functions run before Git does.
+// indefinitely on a named pipe with such a name. These functions find such pipes.
 
 #pragma once
+
+#include <absl/functional/function_ref.h>
 
 #include <span>
 
@@ -26,5 +28,9 @@ void check_control_files_above(const Path& work_tree, std::string_view path,
 // Examines the entries at and below `paths`. It enters no link, .git or mount.
 void check_control_files_below(const Path& work_tree, std::vector<std::string> paths,
                                SpecialFileAction action);
+
+// Calls `run_git_command` on another thread. If that takes seconds, it searches `work_tree` for
+// pipes, and unblocks a Git that opens one. It then throws conflict, with the path.
+void run_with_pipe_check(const Path& work_tree, absl::FunctionRef<void()> run_git_command);
 
 }  // namespace weir::client

@@ -76,7 +76,9 @@ StatusPaths run_status(const LocalRepository& repository, const std::vector<std:
     index.emplace(repository);
   }
   command.added_environment = {index ? index->get_variable() : "GIT_OPTIONAL_LOCKS=0"};
-  const Bytes output = run_git(repository.get_directory(), command);
+  Bytes output;
+  run_with_pipe_check(repository.get_directory().work_tree,
+                      [&] { output = run_git(repository.get_directory(), command); });
   if (index) {
     index->install_result();
   }
