@@ -64,6 +64,8 @@ So the sparse index added no silent loss, and no wrong tree reached the server f
 | Tool | Chosen | Rejected |
 |---|---|---|
 | JGit, which ignores unknown extensions | A sentence as the value of `core.trustFolderStat`. Only JGit reads that key, and its error prints the sentence. It is set and removed with `extensions.noop-v1` | `core.dirNoGitLinks`, the same way: `jgit reset` still ran |
-| isomorphic-git, which validates no setting | `index.version=4` in a clone with a profile, except an agent's | Converting every index with a profile. Weir decodes and encodes that version: with a full index of 300,000 entries a sync took 0.28 to 0.39 s in place of 0.20 to 0.23 s, in three alternating runs. `weir status` and `git status` took the same |
+| isomorphic-git, which validates no setting | Version 4 for every index with a profile, a mount's too | At first only a new clone with real files got it, and no agent, because Weir decodes and encodes that version: with a full index of 300,000 entries a sync took 0.28 to 0.39 s in place of 0.20 to 0.23 s, in three alternating runs. `weir status` and `git status` took the same |
 
-Both guards depend on what these versions reject, and `test_libraries_in_workspaces.py` shows when a release stops doing so. isomorphic-git still opens a workspace whose profile came after its clone, or from 0.5.0.
+Both guards depend on what these versions reject, and `test_libraries_in_workspaces.py` shows when a release stops doing so.
+That first choice left a silent deletion in every other workspace. For an agent's sparse index of 40,000 entries, a forced sync of one file takes 0.271 CPU-seconds with version 4 and 0.261 without (medians of 15 alternating runs,
+which ranged from 0.21 to 0.30), and writes 2.9 MB in place of 4.6.

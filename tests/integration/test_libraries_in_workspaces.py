@@ -91,6 +91,12 @@ def test_jgit_refuses_a_workspace_only_while_it_has_a_profile(origin):
     assert workspace.get_output("diff", "--name-status", base, "HEAD") == "M\tin/file"
 
 
+def check_isomorphic_git_refuses(directory):
+    (directory / "new").write_text("new\n")
+    with pytest.raises(AssertionError, match="Unsupported dircache version: 4"):
+        use_isomorphic_git(directory, "in/file")
+
+
 @pytest.mark.parametrize("kind", ["full-index", "sparse-index"])
 def test_isomorphic_git_refuses_a_clone_with_a_profile(origin, kind):
     origin.commit({"in/file": "1", "out/file": "2"})
@@ -99,7 +105,33 @@ def test_isomorphic_git_refuses_a_clone_with_a_profile(origin, kind):
     workspace.commit_files({"in/file": "3"})
     head = origin.commit({"out/file": "4"})
     workspace.run_weir("sync", "--force", "main")
-    (workspace.path / "new").write_text("new\n")
-    with pytest.raises(AssertionError, match="Unsupported dircache version: 4"):
-        use_isomorphic_git(workspace.path, "in/file")
+    check_isomorphic_git_refuses(workspace.path)
     assert workspace.resolve_revision() == head and workspace.get_git_status() == ["?? new"]
+
+
+@pytest.mark.parametrize("options", [["--agent"], ["--agent", "--no-sparse-index"]], ids=" ".join)
+def test_isomorphic_git_refuses_an_agent_with_a_profile(origin, options):
+    origin.commit({"in/file": "1", "out/file": "2"})
+    workspace = origin.clone("--sparse-file", origin.write_sparse_file("in"), *options)
+    workspace.run("cat-file", "-p", "HEAD:in/file")  # The library cannot fetch.
+    check_isomorphic_git_refuses(workspace.path)
+
+
+def test_isomorphic_git_refuses_a_workspace_that_got_its_profile_later(origin):
+    origin.commit({"in/file": "1", "out/file": "2"})
+    workspace = origin.clone()
+    workspace.run_weir("sync", "--sparse-file", origin.write_sparse_file("in"))
+    check_isomorphic_git_refuses(workspace.path)
+    assert workspace.get_output("config", "index.version") == "4"
+
+
+def test_a_sync_converts_the_index_of_an_earlier_release(origin):
+    origin.commit({"in/file": "1", "out/file": "2"})
+    workspace = origin.clone("--sparse-file", origin.write_sparse_file("in"))
+    for key in ("index.version", "core.trustFolderStat"):
+        workspace.run("config", "--unset", key)
+    workspace.run("update-index", "--index-version", "3")
+    origin.commit({"out/file": "3"})
+    workspace.run_weir("sync")
+    check_isomorphic_git_refuses(workspace.path)
+    assert workspace.get_output("config", "index.version") == "4"

@@ -91,3 +91,15 @@ def test_git_clean_with_git_dir_works_right_after_a_move(origin, tmp_path):
     (tmp_path / "old").rename(tmp_path / "new")
     subprocess.run(["git", "clean", "-fq"], cwd=tmp_path / "new/game", env=environment, check=True)
     assert sorted(os.listdir(tmp_path / "new/game")) == [".git", "file"]
+
+
+def test_git_reads_each_block_of_the_version_4_index_of_a_profile(origin):
+    paths = sorted(f"in/{index % 50}/file-{index}" for index in range(10_050))
+    origin.commit({**dict.fromkeys(paths, "1"), "out/file": "2"})
+    workspace = origin.clone("--virtual", "--sparse-file", origin.write_sparse_file("in"))
+    index_path = workspace.path / workspace.get_output("rev-parse", "--git-path", "index")
+    assert index_path.read_bytes()[:8] == b"DIRC\0\0\0\4"
+    for thread_count in (1, 2):
+        listing = workspace.get_output("-c", f"index.threads={thread_count}", "ls-files")
+        assert listing.split() == [*paths, "out/file"]
+    assert workspace.get_git_status() == []

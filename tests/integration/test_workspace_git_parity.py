@@ -145,7 +145,7 @@ def test_index_version(origin, setting, version):
     env = {"GIT_CONFIG_COUNT": "1", "GIT_CONFIG_KEY_0": key, "GIT_CONFIG_VALUE_0": value}
     workspace = origin.clone(env=env)
     assert read_index_version(workspace) == version
-    workspace.run_weir("sync", "--sparse-file", origin.write_sparse_file("in"))
+    workspace.run_weir("sync", "--sparse-file", origin.write_sparse_file("in"), env=env)
     assert read_index_version(workspace) == max(version, 3)
     workspace.run_weir("sync", "--full")
     assert read_index_version(workspace) == version

@@ -26,11 +26,6 @@ void configure_index_format(const GitDirectory& directory, const CloneOptions& o
   if (options.is_agent) {
     return;
   }
-  // isomorphic-git refuses this version. It would take the files outside the profile for deleted,
-  // or commit a malformed tree from a sparse index.
-  if (options.selection != Selection() && !user_config.get_string("index.version")) {
-    update_config(directory, {{"index.version", {"4"}}});
-  }
   if (options.has_sparse_index == false) {
     update_config(directory, {{"index.sparse", {"false"}}});
   } else if (options.has_sparse_index == true ||

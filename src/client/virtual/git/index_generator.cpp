@@ -332,7 +332,13 @@ class IndexGenerator {
     std::pmr::monotonic_buffer_resource memory(record_buffer_.data(), record_buffer_.size());
     const IndexRecord record = IndexRecord::create(entry, memory);
     has_extended_flags_ |= record.needs_version_3();
-    buffer_ += record.get_bytes();
+    if (compresses_paths_) {
+      Encoder encoder(buffer_);
+      record.write_compressed(encoder, previous_path_);
+      previous_path_ = entry.path;
+    } else {
+      buffer_ += record.get_bytes();
+    }
     is_dirty_.push_back(has_other_mode || entry.stat == StatData());
     if (is_dirty_.size() % kEntriesPerBlock == 0) {
       end_block();
@@ -345,6 +351,8 @@ class IndexGenerator {
       encoder.write_fixed<uint32_t>(std::max(file_size_, kHeaderBytes));
       encoder.write_fixed<uint32_t>(count);
       block_start_index_ += count;
+      // The first path of the next block shares no bytes, so that a thread of Git can start there.
+      std::ranges::fill(previous_path_, '\0');
     }
     flush_buffer();
   }
@@ -377,7 +385,8 @@ class IndexGenerator {
   // The header has the entry count, so the hash can start only now. The disk works meanwhile.
   void write_header_and_checksum() {
     Bytes header(kSignature);
-    Encoder(header).write_fixed(has_extended_flags_ ? kExtendedFlagsVersion : kPlainVersion);
+    const uint32_t plain_version = has_extended_flags_ ? kExtendedFlagsVersion : kPlainVersion;
+    Encoder(header).write_fixed(compresses_paths_ ? kPathCompressionVersion : plain_version);
     Encoder(header).write_fixed<uint32_t>(is_dirty_.size());
     file_.write_at(0, header);
     auto sync = std::async(std::launch::async, [this] { file_.sync(); });
@@ -397,6 +406,7 @@ class IndexGenerator {
   LocalFileVerifier& verifier_;
   const proto::CheckoutState& checkout_;
   const SelectedTree selection_;
+  const bool compresses_paths_ = !selection_.cone.is_full();  // See needs_path_compression().
   ListingReader listings_{catalog_, selection_};
   const uid_t user_id_ = ::geteuid();
   const gid_t group_id_ = ::getegid();
@@ -407,6 +417,7 @@ class IndexGenerator {
   Writeback writeback_;
   uint64_t file_size_ = 0;
   Bytes buffer_;
+  std::string previous_path_;
   IndexEntry entry_;  // Reused, to save an allocation for each entry.
   std::array<char, kRecordBufferBytes> record_buffer_{};
   std::vector<bool> is_dirty_;  // For each entry so far.

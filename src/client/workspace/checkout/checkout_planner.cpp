@@ -51,6 +51,8 @@ void CheckoutPlanner::create_plan() {
     reset_directory_permissions(tree_, plan_.changes);
   }
   resolve_name_conflicts(plan_);
+  plan_.index.format.compresses_paths |=
+      !settings_.is_submodule && needs_path_compression(repository_.get_config(), intent_.sparse);
   fetcher_.get_progress().finish_phase("plan");
 }
 

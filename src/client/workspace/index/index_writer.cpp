@@ -153,7 +153,7 @@ bool is_path_compression_configured(const Config& config) {
 
 void EncodedIndex::configure_format(const Config& config) {
   if (file.empty()) {
-    format.compresses_paths = is_path_compression_configured(config);
+    format.compresses_paths |= is_path_compression_configured(config);
   }
   // Git 2.39 rejects an index without a checksum, so it is omitted only if the existing index omits
   // it.

@@ -17,6 +17,8 @@ namespace {
 constexpr std::string_view kProfileComment = "# weir v1 profile ";
 constexpr std::string_view kDirectoryComment = "# weir v1 directory /";
 constexpr char kSparseIndexKey[] = "index.sparse";
+constexpr char kIndexVersionKey[] = "index.version";
+constexpr char kGuardedIndexVersion[] = "4";
 // Releases up to 0.3.0 set it together with index.sparse, so it tells that value from the user's.
 constexpr char kSparseAdviceKey[] = "advice.sparseIndexExpanded";
 
@@ -68,9 +70,14 @@ bool update_library_guard(const LocalRepository& repository, bool is_needed) {
     return false;
   }
   if (is_needed) {
-    update_config(directory, {{"core.repositoryFormatVersion", {"1"}},
-                              {kLibraryGuardKey, {"true"}},
-                              {kJgitGuardKey, {kJgitGuardValue}}});
+    std::vector<ConfigChange> changes = {{"core.repositoryFormatVersion", {"1"}},
+                                         {kLibraryGuardKey, {"true"}},
+                                         {kJgitGuardKey, {kJgitGuardValue}}};
+    // It applies to an index that Git creates, as in a linked worktree.
+    if (!repository.get_config().get_string(kIndexVersionKey)) {
+      changes.push_back({kIndexVersionKey, {kGuardedIndexVersion}});
+    }
+    update_config(directory, changes);
   } else {
     update_config(directory, {{kLibraryGuardKey, {}}, {kJgitGuardKey, {}}});
   }
@@ -208,6 +215,11 @@ bool uses_sparse_index(const LocalRepository& repository, bool is_state_written)
            (is_state_written || config.get_bool("core.sparsecheckoutcone").value_or(false));
   }
   return is_state_written && !repository.has_all_trees();
+}
+
+bool needs_path_compression(const Config& config, const SparseState& state) {
+  return state != SparseState() &&
+         config.get_string(kIndexVersionKey).value_or(kGuardedIndexVersion) == kGuardedIndexVersion;
 }
 
 bool can_enable_sparse_index(const Config& config, bool is_state_written) {

@@ -37,6 +37,10 @@ std::optional<SparseState> read_sparse_state(const LocalRepository& repository);
 // Writes the patterns and Git's sparse settings durably, for this worktree only.
 void write_sparse_state(const LocalRepository& repository, const SparseState& state);
 
+// Whether the index must have version 4, which isomorphic-git refuses. That library would take the
+// files outside the profile for deleted. Another `index.version` in `config` overrides it.
+bool needs_path_compression(const Config& config, const SparseState& state);
+
 bool is_sparse_checkout_enabled(const Config& config);
 
 // Whether Git reads and writes a sparse index: now, or with `is_state_written` once
