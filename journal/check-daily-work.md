@@ -89,6 +89,7 @@ Of curl's last seven, five have more than 8 copies, and two take another of seve
 - go-git fails in a profile. JGit and isomorphic-git [now refuse one](safe-sparse-index.md#jgit-and-isomorphic-git).
 - `git cherry-pick`, and `git status` and `git commit` after `git merge --squash`, download the changed files outside the profile.
 - A large file that was staged and then reverted stays in `.git`, beside its copy. `weir evict` keeps it, as the manual says.
+  After a refused submit the reflog has its commit, so removing it would mean expiring reflogs. Otherwise eviction would have to delete an object that no server has, which it never does.
 - After a fetch of a forced push, `weir log` calls the removed commits local.
 
 ## Not tried

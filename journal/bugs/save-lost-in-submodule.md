@@ -35,7 +35,11 @@ and the writer passes only checked-out attribute files to the filter drivers. By
 
 **Tests.** That case and `test_a_sparse_submodule_keeps_a_save_and_its_cone`, which fail without the fix. `test_a_partial_submodule_of_another_server_is_updated` checks which blobs are fetched.
 
-## Open: cone patterns without the setting
+## Cone patterns without the setting
 
-Found by a model that had not written the code, testing the check of the patterns. If `core.sparseCheckoutCone` is unset, Git checks the submodule out, and a save is lost as with other patterns.
-No fix was tried: `weir` would have to prove that Git's other matcher selects the same files, and a first guess at that wrote excluded files. `save-is-lost-in-submodule-without-cone-setting` is expected to fail.
+Found by a model that had not written the code, testing the check of the patterns. If `core.sparseCheckoutCone` is unset, Git checked the submodule out, and a save was lost as with other patterns.
+
+**Fix.** Git's other matcher lets the last matching pattern decide, and a path with no match inherits from its directory. For exactly the text that `git sparse-checkout set --cone` writes, that selects the cone's files.
+It takes a gitlink for a directory, where a cone takes it for a file, so a commit with a `.gitmodules` stays with Git. So does any other order or spelling.
+
+**Tests.** `save-is-lost-in-submodule-without-cone-setting`, and `test_a_sparse_submodule_keeps_a_save_and_its_cone` without the setting.

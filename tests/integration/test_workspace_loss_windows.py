@@ -227,14 +227,16 @@ def test_a_failed_filter_driver_undoes_the_checkout_of_a_submodule(
     assert submodule.get_git_status() == workspace.get_git_status() == []
 
 
-@pytest.mark.parametrize("index_option", ["--sparse-index", "--no-sparse-index"])
+@pytest.mark.parametrize("index_option", ["--sparse-index", "--no-sparse-index", None])
 def test_a_sparse_submodule_keeps_a_save_and_its_cone(git, origin, library, kind, index_option):
     names = ["a.up", "b", "top/file", "top/in/file", "top/out/file", "out/file", "out/deleted"]
     files = dict.fromkeys(names, "old\n") | {".gitattributes": "*.up filter=upper\n"}
     origin.commit({"lib": make_submodule(library.commit(files))})
     workspace = origin.clone("--recurse-submodules", *kind)
     submodule = Workspace(git, workspace.path / "lib")
-    submodule.run("sparse-checkout", "set", index_option, "top/in")
+    submodule.run("sparse-checkout", "set", index_option or "--no-sparse-index", "top/in")
+    if index_option is None:
+        submodule.run("config", "--worktree", "--unset", "core.sparseCheckoutCone")
     configure_driver(submodule, "echo mine >b; tr a-z A-Z")
     expected_config = submodule.get_output("config", "--list")
     files = dict.fromkeys([*names, "top/in/new/file", "new/file"], "new\n") | {"out/deleted": None}

@@ -1,8 +1,7 @@
 #!/bin/bash
-# Known issue: Git checks out a sparse submodule without core.sparseCheckoutCone.
 # Promise: W8, and docs/users/working-tree.md: weir keeps saves in a submodule whose sparse patterns are a cone.
 # Trigger: the patterns have cone form, core.sparseCheckoutCone is unset, and a file is saved during the update.
-# Expected: the save is kept. Actual: Git overwrites it, and the sync exits with 0.
+# Expected: the save is kept. Failure: Git overwrites it, and the sync exits with 0.
 # CONTROL=1 keeps the setting.
 . "$(dirname "$0")/../lib.sh"
 configure_git weir.retryTimeout=5s
