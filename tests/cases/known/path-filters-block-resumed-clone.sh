@@ -7,7 +7,6 @@
 # Failure: it takes its own `git commit-graph write` for the possible owner of that lock, and fails.
 # CONTROL=1 sets commitGraph.changedPaths=false.
 . "$(dirname "$0")/../lib.sh"
-configure_git weir.retryTimeout=5s
 start_cluster 1 0
 weir admin repo create library >/dev/null || fail_setup "no repository"
 git init -q "$WORK/library" && cd "$WORK/library" || exit 2

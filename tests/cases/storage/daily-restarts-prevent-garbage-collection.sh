@@ -21,10 +21,14 @@ is_expired() {
   git -C $WORK/probe fetch -q $REMOTE $blob 2>&1 | grep -q expired
 }
 
+# The retention clock stops while the voter restarts. Each of its ticks is at least 1.6 s, and is an entry of the idle log.
+# Each start adds one other entry. 60 ticks cover the retention period, its margin and three intervals. They take under 150 s unless restarts are slow.
+first_sequence=$(read_metric voter1 weir_log_applied_sequence)
+count_ticks() { echo $(($(read_metric voter1 weir_log_applied_sequence) - first_sequence - restart_count)); }
 deadline=$((SECONDS + 150)) restart_count=0
-while ((SECONDS < deadline)); do
+while ((SECONDS < deadline || $(count_ticks) < 60)); do
   is_expired && {
-    echo "the blob has expired, after $restart_count restarts"
+    echo "the blob has expired, after $restart_count restarts and $(count_ticks) ticks"
     exit 0
   }
   if [ $CONTROL = 0 ]; then
@@ -38,4 +42,4 @@ while ((SECONDS < deadline)); do
   fi
 done
 weir admin gc game >/dev/null && is_expired || fail_setup "the retention period has not ended"
-report_wrong "150 s after the deletion, with retention 64 s, no cycle had run in $restart_count restarts; 'weir admin gc' then deleted the blob"
+report_wrong "150 s and 60 ticks after the deletion, with retention 64 s, no cycle had run in $restart_count restarts; 'weir admin gc' then deleted the blob"
