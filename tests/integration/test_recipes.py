@@ -44,6 +44,15 @@ def test_fresh_checkout_undoes_the_last_jobs_sparse_checkout(origin, base_commit
     assert (agent.path / "art/file").exists()
 
 
+def test_sync_reports_only_the_documented_phases(origin, base_commit):
+    agent = origin.clone("--agent")
+    target = origin.commit({"src/file": "1"})
+    result = json.loads(agent.run_weir("--json", "sync", "--force", "--clean", target).stdout)
+    section = (PROJECT_ROOT / "docs/users/build-agents.md").read_text().split("## Metrics")[1]
+    documented_phases = set(re.findall(r"^\| `(\w+)` \|", section, re.MULTILINE))
+    assert {"inspect"} < set(result["seconds"]) <= documented_phases
+
+
 def test_shallow_agent_merges_a_change_as_a_full_clone_does(origin, base_commit, tmp_path):
     for number in range(100):
         fork = origin.commit({"src/old": str(number)})

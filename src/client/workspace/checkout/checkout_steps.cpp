@@ -156,7 +156,7 @@ void CheckoutSteps::check_conflicts(const CheckoutContext& context) {
     check_blobs(context, plan_.changes, plan_.index,
                 /*allows_absent_blobs=*/blob_flow_ != BlobFlow::stored);
   });
-  progress_.finish_phase("check_conflicts");
+  progress_.finish_phase("inspect");
 }
 
 // Only a clean deletes a nested repository.
