@@ -224,6 +224,19 @@ def test_local_commits_are_left_out_with_a_warning(project):
     assert list_log_ids(workspace, "-r", "release/1", "file") == [other, commit]
 
 
+def test_tag_does_not_hide_a_branch_of_the_server_below_its_name(project):
+    tagged = project.origin.commit({"1/file": "one\n", "file": "one\n"})
+    other = project.origin.commit({"file": "two\n"}, branch="release/1", parent=tagged)
+    workspace = project.origin.clone("--depth", "1")
+    workspace.run("push", "origin", "HEAD:refs/tags/release")
+    assert list_log_ids(workspace, "-r", "release/1", "file") == [other, tagged]
+    assert workspace.run_weir("blame", "-r", "release/1", "file").stdout.endswith("1) two\n")
+
+
+def test_log_of_an_empty_repository_names_the_cause(project):
+    assert "has no commits" in project.origin.clone().run_weir("log", check=False).stderr
+
+
 def test_a_page_continues_on_another_node(project):
     commits = [project.origin.commit({"file": str(index)}) for index in range(4)]
     ids, cursor = [], ""
@@ -242,7 +255,9 @@ def test_bad_paths_are_refused_by_name_and_text_stays_text(project):
     workspace = project.origin.clone()
     for arguments, message in [
         (["log", "absent"], "has the path 'absent'"),
-        (["log", "-r", "absent"], "is not a branch|does not start with a branch"),
+        (["log", "-r", "absent"], "'absent' is not a branch"),
+        (["log", "-r", "main/directory"], "'main/directory' is not a branch"),
+        (["blame", "-r", "main/directory", "file"], "'main/directory' is not a branch"),
         (["blame", "absent"], "has no path 'absent'"),
         (["blame", "directory"], "'directory' is not a file"),
         (["blame", "binary"], "is a binary file"),

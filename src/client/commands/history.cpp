@@ -78,7 +78,10 @@ std::string choose_revision(LocalRepository& repository, ObjectFetcher& fetcher,
                             const HistoryQuery& query) {
   const auto id = try_resolve_revision(repository, fetcher, query.revision);
   if (!id) {
-    return encode_path(query.revision);
+    // `history` and `blame` would split "REVISION/PATH" after any ref that starts it.
+    const json page =
+        download_json(fetcher, fmt::format("commits/{}?limit=1", encode_path(query.revision)));
+    return encode_path(get_json_string(page, "revision"));
   }
   const bool is_local = repository.get_objects().contains(*id);
   return (is_local

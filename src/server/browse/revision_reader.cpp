@@ -58,6 +58,9 @@ RevisionReader RevisionReader::open(RepositoryRegistry& repositories, EdgeCache*
       return {repository, edge_cache, *id};
     }
   }
+  if (location == "HEAD" || (path != nullptr && location.starts_with("HEAD/"))) {
+    throw Error(ErrorCode::not_found, "the repository's default branch has no commits");
+  }
   throw Error(ErrorCode::not_found, "{} {} a branch, a tag or a full object id",
               quote_text(location), path != nullptr ? "does not start with" : "is not");
 }
