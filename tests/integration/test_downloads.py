@@ -162,6 +162,11 @@ def test_tag_of_a_blob_is_refused_as_a_revision(empty_project):
         assert response.status == 404 and "is a blob or a tag of one" in response.text
 
 
+def test_repeated_parameter_is_refused(project):
+    response = project.get("archive/main.zip?path=art&path=README")
+    assert response.status == 400 and b"'path' is repeated" in response.body
+
+
 def test_absent_content_is_named(project):
     causes = {
         "raw/absent/README": "does not start with a branch",

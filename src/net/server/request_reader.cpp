@@ -24,8 +24,13 @@ Request::Parameters parse_query(std::string_view query) {
     query.remove_prefix(std::min(query.size(), pair.size() + 1));
     std::ranges::replace(pair, '+', ' ');
     const size_t separator = pair.find('=');
-    parameters[decode_url_component(pair.substr(0, separator))] =
-        separator == std::string::npos ? "" : decode_url_component(pair.substr(separator + 1));
+    const auto [parameter, is_new] = parameters.emplace(
+        decode_url_component(pair.substr(0, separator)),
+        separator == std::string::npos ? "" : decode_url_component(pair.substr(separator + 1)));
+    if (!is_new && !pair.empty()) {
+      throw Error(ErrorCode::invalid_input, "parameter {} is repeated; expected one value",
+                  quote_text(parameter->first));
+    }
   }
   return parameters;
 }
