@@ -32,6 +32,8 @@ def test_standard_input_takes_the_quoted_names_that_git_lists(alice):
     alice.clone.commit_files(dict.fromkeys(paths, "v1"))
     alice.run_weir("lock", "--stdin", stdin=alice.clone.get_output("ls-files", "levels"))
     assert alice.list_locks() == dict.fromkeys(paths, "alice")
+    alice.run_weir("unlock", "--force", "--stdin", stdin="\r\n".join(paths).encode("utf-16"))
+    assert alice.list_locks() == {}
 
 
 @pytest.mark.parametrize(

@@ -131,7 +131,7 @@ def test_unusual_names_and_large_files_travel(metered):
     lines = read_list(first)
     assert len(lines) == len(files) + 1
     list_path = metered.directory / "job.reads"
-    list_path.write_bytes("\ufeff".encode() + "".join(f"{line}\r\n" for line in lines).encode())
+    list_path.write_bytes("".join(f"{line}\r\n" for line in lines).encode("utf-16"))
 
     metered.config_path.write_text("[weir]\nprefetchLimit = 0\n")
     second = metered.mount("second", "--read-list", list_path)

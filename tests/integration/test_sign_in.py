@@ -379,6 +379,7 @@ def test_workload_signs_in_from_a_file_and_renews_from_it(studio, machine):
     assert not (machine.directory / "config").exists()
     assert machine.get_caller(env={"WEIR_TOKEN": printed_token})["identity"] == "ci"
 
+    token_file.write_text(signed_token + "\r\n", encoding="utf-16")
     machine.run_weir(*login)
     machine.run_weir("clone", machine.url, machine.workspace)
     machine.revoke_token()

@@ -4,6 +4,7 @@
 
 #include "client/auth/login_store.h"
 #include "client/auth/sign_in_client.h"
+#include "git/attributes/conversion.h"
 #include "net/http.h"
 #include "util/json_parser.h"
 #include "util/text.h"
@@ -56,7 +57,7 @@ void try_renew_early(const std::string& origin) {
 }  // namespace
 
 std::string read_workload_token(const Path& path) {
-  const Bytes content = read_file(path);
+  const Bytes content = git::decode_user_text(read_file(path));
   std::vector<std::string_view> lines = split_trimmed_lines(content);
   std::erase(lines, "");
   if (lines.size() != 1) {

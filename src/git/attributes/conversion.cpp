@@ -146,6 +146,12 @@ std::optional<Bytes> transcode(ByteView content, const std::string& from, const 
   return output;
 }
 
+Bytes decode_user_text(ByteView content) {
+  const bool is_utf16 = content.starts_with("\xff\xfe") || content.starts_with("\xfe\xff");
+  std::optional<Bytes> decoded = is_utf16 ? decode_text(content, "UTF-16") : std::nullopt;
+  return decoded ? std::move(*decoded) : Bytes(content);
+}
+
 bool is_encoding_supported(const std::string& encoding) {
   return encode_text("a", encoding).has_value();
 }

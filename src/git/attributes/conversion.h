@@ -36,6 +36,10 @@ bool is_encoding_supported(const std::string& encoding);
 // Returns nullopt if the encodings are unknown or `content` is invalid. Git then keeps the bytes.
 std::optional<Bytes> transcode(ByteView content, const std::string& from, const std::string& to);
 
+// Returns the text of a file that a user has saved: `content` in UTF-8 if it is UTF-16 with a byte
+// order mark, as Windows PowerShell writes by default, and otherwise unchanged.
+Bytes decode_user_text(ByteView content);
+
 // Returns the file's bytes for blob `id`, or nullopt if they equal `blob`.
 std::optional<Bytes> convert_to_file(const Conversion& conversion, const ObjectId& id,
                                      ByteView blob);

@@ -58,11 +58,8 @@ Selection parse_text(std::string_view text) {
 }  // namespace
 
 Selection Selection::parse(ByteView content, std::string_view file_name) {
-  // Windows PowerShell writes UTF-16 by default.
-  const bool is_utf16 = content.starts_with("\xff\xfe") || content.starts_with("\xfe\xff");
-  const auto decoded = is_utf16 ? convert_to_blob({.encoding = "UTF-16"}, content) : std::nullopt;
   try {
-    return parse_text(decoded ? *decoded : content);
+    return parse_text(decode_user_text(content));
   } catch (const Error& error) {
     throw Error(error.get_code(), "{}: {}", quote_text(file_name), error.what());
   }

@@ -2,6 +2,7 @@
 
 #include <sstream>
 
+#include "git/attributes/conversion.h"
 #include "util/text.h"
 
 namespace weir::server {
@@ -16,7 +17,7 @@ std::string format_key(std::string_view name) {
 
 toml::table parse_toml(const Path& path, std::string_view text) {
   try {
-    return toml::parse(strip_byte_order_mark(text));
+    return toml::parse(strip_byte_order_mark(git::decode_user_text(text)));
   } catch (const toml::parse_error& error) {
     throw Error(ErrorCode::invalid_input, "{}:{}: {}", path.string(), error.source().begin.line,
                 escape_text(error.description()));

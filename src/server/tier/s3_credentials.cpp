@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "git/attributes/conversion.h"
 #include "util/error.h"
 #include "util/text.h"
 
@@ -12,7 +13,7 @@ namespace weir::server {
 namespace {
 
 std::string read_text_file(const Path& path) {
-  std::string text(strip_byte_order_mark(read_file(path)));
+  std::string text(strip_byte_order_mark(git::decode_user_text(read_file(path))));
   absl::StripAsciiWhitespace(&text);
   return text;
 }

@@ -53,6 +53,12 @@ TEST(NodeConfigTest, AcceptsAFileSavedOnWindows) {
   const std::string text =
       "\xEF\xBB\xBF" + boost::replace_all_copy(std::string(kMinimalConfig), "\n", "  \r\n\r\n");
   EXPECT_EQ(parse_node_config("node.toml", text).replica.self, parse_with_prefix("").replica.self);
+  std::string utf16_text = "\xFF\xFE";
+  for (const char character : std::string_view(kMinimalConfig)) {
+    utf16_text += {character, '\0'};
+  }
+  EXPECT_EQ(parse_node_config("node.toml", utf16_text).replica.self,
+            parse_with_prefix("").replica.self);
 }
 
 TEST(NodeConfigTest, NamesTheLineAndKeyOfABadValue) {

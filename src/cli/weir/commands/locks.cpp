@@ -7,6 +7,7 @@
 #include "cli/weir/path_arguments.h"
 #include "cli/weir/reports.h"
 #include "client/commands/lock_patterns.h"
+#include "git/attributes/conversion.h"
 #include "util/algorithm.h"
 #include "util/text.h"
 
@@ -36,7 +37,7 @@ std::vector<std::string> collect_paths(const client::LocalRepository& repository
                                        const Arguments& arguments) {
   std::vector<std::string> paths = arguments.paths;
   if (arguments.reads_standard_input) {
-    const std::string text(std::istreambuf_iterator<char>(std::cin), {});
+    const Bytes text = git::decode_user_text(Bytes(std::istreambuf_iterator<char>(std::cin), {}));
     for (const std::string_view line : split_trimmed_lines(text)) {
       if (!line.empty()) {
         paths.push_back(unquote_c_string(line));

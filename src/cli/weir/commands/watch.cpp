@@ -4,6 +4,7 @@
 
 #include "cli/weir/commands.h"
 #include "client/fetch/object_fetcher.h"
+#include "git/attributes/conversion.h"
 #include "util/text.h"
 
 namespace weir::cli {
@@ -25,11 +26,12 @@ struct Arguments {
 };
 
 std::optional<uint64_t> read_position_file(const Path& path) {
-  const std::optional<Bytes> text = read_file_if_exists(path);
-  if (!text) {
+  const std::optional<Bytes> content = read_file_if_exists(path);
+  if (!content) {
     return std::nullopt;
   }
-  const std::vector<std::string_view> lines = split_trimmed_lines(*text);
+  const Bytes text = git::decode_user_text(*content);
+  const std::vector<std::string_view> lines = split_trimmed_lines(text);
   const std::optional<uint64_t> position = lines.empty() ? std::nullopt : parse_unsigned(lines[0]);
   if (!position) {
     throw Error(ErrorCode::invalid_input, "{} does not start with a position",
