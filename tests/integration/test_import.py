@@ -135,6 +135,8 @@ def test_an_administrator_of_the_repository_imports_with_a_token(git, start_clus
     assert "Imported 1 refs" in secure.run_admin("import", source.path, "game", token=token).stdout
     assert secure.run_admin("import", source.path, "other", token=token, check=False).returncode
     result = secure.run_admin("import", tmp_path / "absent", "game", check=False)
+    assert result.returncode == 2 and "git clone --mirror" in result.stderr
+    result = secure.run_admin("import", tmp_path, "game", check=False)
     assert result.returncode == 2 and "not a git repository" in result.stderr
 
 

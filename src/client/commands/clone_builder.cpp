@@ -286,6 +286,11 @@ void CloneBuilder::list_refs(ObjectFetcher& fetcher) {
 void CloneBuilder::choose_target() {
   target_.reset();
   if (options_.revision) {
+    if (!git::ObjectId::try_parse_hex(*options_.revision)) {
+      throw Error(ErrorCode::invalid_input,
+                  "--revision {} is not a full commit id; for a branch or a tag, use --branch",
+                  quote_text(*options_.revision));
+    }
     target_ = git::ObjectId::parse_hex(listing_.algorithm, *options_.revision);
     return;
   }

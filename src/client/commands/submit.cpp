@@ -181,7 +181,9 @@ void warn_of_moved_submodules(const LocalRepository& repository, Progress& progr
 std::string choose_submit_branch(const LocalRepository& repository, const Head& head,
                                  const std::optional<std::string>& name) {
   if (!head.commit) {
-    throw Error(ErrorCode::invalid_input, "the current branch has no commits");
+    throw Error(ErrorCode::invalid_input,
+                "the current branch has no commits; run 'weir sync', or make the first with 'git "
+                "commit' and 'git push'");
   }
   if (const auto operation = find_operation_in_progress(repository.get_directory())) {
     throw Error(ErrorCode::conflict, "nothing was submitted: a git {} is in progress", *operation);
@@ -193,7 +195,8 @@ std::string choose_submit_branch(const LocalRepository& repository, const Head& 
   const auto upstream = head.branch ? find_upstream(repository, *head.branch) : std::nullopt;
   if (!upstream || !upstream->starts_with(kBranchPrefix)) {
     throw Error(ErrorCode::invalid_input,
-                "HEAD follows no branch of remote {}; name one, as in 'weir submit main'",
+                "HEAD follows no branch of remote {}; switch to one, as with 'weir sync main', or "
+                "give a submit --branch NAME",
                 quote_text(repository.get_remote_name()));
   }
   return *upstream;

@@ -12,6 +12,11 @@ namespace weir::client {
 namespace {
 
 Path find_git_dir(const Path& path) {
+  if (!is_directory(path)) {
+    throw Error(ErrorCode::invalid_input,
+                "the source {} is not a directory; expected a clone from 'git clone --mirror'",
+                quote_text(path.string()));
+  }
   return absolute(exists(path / ".git") ? path / ".git" : path);
 }
 

@@ -2,6 +2,7 @@
 #include "cli/weir/path_arguments.h"
 #include "cli/weir/reports.h"
 #include "client/commands/editing/submit_changes.h"
+#include "platform/file_system.h"
 #include "util/suggestion.h"
 #include "util/text.h"
 
@@ -40,7 +41,16 @@ client::SubmittedChanges submit_as_requested(Arguments& arguments,
   if (!arguments.operands.empty()) {
     arguments.options.branch = arguments.operands.front();
   }
-  return {client::submit(repository, fetcher, arguments.options)};
+  try {
+    return {client::submit(repository, fetcher, arguments.options)};
+  } catch (const Error& error) {
+    if (arguments.operands.empty() || !is_regular_file(Path(arguments.operands.front()))) {
+      throw;
+    }
+    throw Error(error.get_code(),
+                "{}\n{} was taken for a branch. To submit that file, give -m TEXT", error.what(),
+                quote_text(arguments.operands.front()));
+  }
 }
 
 std::string describe_submit(const client::SubmittedChanges& result) {
