@@ -66,6 +66,7 @@ def test_edit_refuses_what_cannot_be_edited(origin):
     origin.commit(FILES)
     workspace, other = origin.clone("--profile", "art"), origin.clone(name="other")
     assert "--new" in get_error(workspace, 4, "edit", "art/typo.psd")
+    assert "cannot have * or ?" in get_error(workspace, 4, "edit", "--new", "art/*.typo")
     assert "profile add -d audio" in get_error(workspace, 2, "edit", "audio/theme.wav")
     other.run_weir("edit", HERO)
     head = workspace.resolve_revision()
@@ -133,6 +134,7 @@ def test_submit_refuses_bad_paths_and_an_empty_message(origin, workspace):
     assert "art/typo" in get_error(workspace, 4, "submit", "-m", "Text", HERO, "art/typo")
     assert "ignores 'art/x.tmp'" in get_error(workspace, 2, "submit", "-m", "Text", "art/x.tmp")
     assert "is empty" in get_error(workspace, 2, "submit", "-m", " ")
+    assert "give -m TEXT" in get_error(workspace, 3, "submit", HERO)
     for arguments in ([], ["-m", "Text", TREE]):
         message = get_error(workspace, 3, "submit", *arguments)
         assert "nothing was submitted" in message and HERO in message
@@ -340,3 +342,19 @@ def test_unlock_and_submit_of_one_file_examine_no_other(origin, tmp_path):
     for arguments in (["submit", "-m", "Text", HERO], ["edit", HERO], ["unlock", HERO]):
         run_command([*trace, *arguments], workspace.path)
         assert ".uasset" not in (tmp_path / "trace").read_text(), arguments
+
+
+def test_revert_reads_a_tree_as_often_for_many_files_as_for_one(origin, workspace, tmp_path):
+    paths = [f"actors/{number}.uasset" for number in range(20)]
+    workspace.commit_files(dict.fromkeys(paths, "1"))
+    tree_file_name = workspace.resolve_revision("HEAD:actors")[2:]
+    workspace.run("update-ref", "refs/remotes/origin/main", "HEAD")
+
+    def count_tree_reads(reverted_paths):
+        for path in reverted_paths:
+            (workspace.path / path).unlink()
+        trace = ["strace", "-f", "-e", "trace=openat", "-o", tmp_path / "trace"]
+        run_command([*trace, find_program("weir"), "revert", *reverted_paths], workspace.path)
+        return (tmp_path / "trace").read_text().count(tree_file_name)
+
+    assert 0 < count_tree_reads(paths) <= count_tree_reads(paths[:1])

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "client/store/git_command.h"
+#include "client/store/path_resolver.h"
 #include "client/store/paths.h"
 #include "git/object_walk.h"
 #include "git/patterns.h"
@@ -24,13 +25,13 @@ class FileFinder {
   FileFinder(LocalRepository& repository, ObjectFetcher& fetcher)
       : repository_(repository), objects_(repository, fetcher) {
     if (const std::optional<git::ObjectId> head = repository.read_head().commit) {
-      tree_ = git::peel_to_tree(objects_, *head);
+      tree_.emplace(objects_, git::peel_to_tree(objects_, *head));
     }
   }
 
-  bool has_path(const std::string& path) const {
+  bool has_path(const std::string& path) {
     return get_entry_type(repository_.get_directory().work_tree / path) != FileType::absent ||
-           (tree_ && git::find_path(objects_, *tree_, path));
+           (tree_ && tree_->find_entry(path));
   }
 
   // A lock below such a directory would name no file of this repository, and so protect nothing.
@@ -41,7 +42,7 @@ class FileFinder {
       const std::string directory(strip_trailing_slash(prefix));
       const Path disk_path = repository_.get_directory().work_tree / directory;
       const FileType type = get_entry_type(disk_path);
-      const auto entry = tree_ ? git::find_path(objects_, *tree_, directory) : std::nullopt;
+      const auto entry = tree_ ? tree_->find_entry(directory) : std::nullopt;
       const uint32_t mode = entry ? entry->mode : 0;
       if (type == FileType::link || (mode == git::kModeSymlink && type != FileType::directory)) {
         throw Error(
@@ -58,7 +59,7 @@ class FileFinder {
     }
   }
 
-  void add_matches(const Glob& glob, std::vector<std::string>& paths) const {
+  void add_matches(const Glob& glob, std::vector<std::string>& paths) {
     const std::string directory = glob.get_directory();
     const std::string prefix = directory.empty() ? "" : directory + '/';
     const auto add_if_matching = [&](std::string path) {
@@ -66,7 +67,7 @@ class FileFinder {
         paths.push_back(std::move(path));
       }
     };
-    const auto entry = tree_ ? git::find_path(objects_, *tree_, directory) : std::nullopt;
+    const auto entry = tree_ ? tree_->find_entry(directory) : std::nullopt;
     if (entry && entry->mode == git::kModeTree) {
       const auto max_depth = std::ranges::count(glob.get_remainder(), '/');
       git::diff_trees(objects_, git::ObjectId(repository_.get_algorithm()), entry->id,
@@ -89,7 +90,7 @@ class FileFinder {
  private:
   LocalRepository& repository_;
   FetchingReader objects_;
-  std::optional<git::ObjectId> tree_;
+  std::optional<PathResolver> tree_;
   std::set<std::string> checked_prefixes_;
 };
 
@@ -142,10 +143,10 @@ std::vector<std::string> expand_lock_patterns(LocalRepository& repository, Objec
     }
   }
   if (!unmatched.empty()) {
-    throw Error(
-        ErrorCode::not_found,
-        "nothing was locked. These match no file; use --new to reserve a new file's name:{}",
-        format_list(unmatched));
+    throw Error(ErrorCode::not_found, "nothing was locked. These match no file; {}:{}",
+                allows_new_files ? "the name of a new file cannot have * or ?"
+                                 : "use --new to reserve a new file's name",
+                format_list(unmatched));
   }
   sort_and_deduplicate(paths);
   return paths;

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "client/store/path_resolver.h"
 #include "client/virtual/tree_comparison.h"
 #include "client/workspace/files/working_directory.h"
 

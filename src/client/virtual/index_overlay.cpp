@@ -1,5 +1,6 @@
 #include "client/virtual/index_overlay.h"
 
+#include "client/store/path_resolver.h"
 #include "client/store/paths.h"
 #include "client/virtual/tree_comparison.h"
 #include "client/workspace/checkout/file_plan.h"

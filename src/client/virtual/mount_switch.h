@@ -5,6 +5,7 @@
 
 #include <map>
 
+#include "client/store/path_resolver.h"
 #include "client/virtual/converted_files.h"
 #include "client/virtual/index_overlay.h"
 #include "client/virtual/state/layout.h"

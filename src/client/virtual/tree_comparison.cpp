@@ -139,28 +139,4 @@ TreeComparison compare_trees(const git::ObjectSource& objects, const std::string
   return total;
 }
 
-std::optional<git::PathEntry> PathResolver::find_entry(std::string_view path) {
-  if (path.empty()) {
-    return git::PathEntry{git::kModeTree, root_};
-  }
-  const auto parent = find_entry(strip_trailing_slash(get_parent_prefix(path)));
-  if (!parent || parent->mode != git::kModeTree) {
-    return std::nullopt;
-  }
-  const auto [tree, is_new] = trees_.try_emplace(parent->id);
-  if (is_new) {
-    const Bytes content = read_tree(objects_, parent->id);
-    for (const git::TreeEntry& entry : git::TreeView(objects_.get_algorithm(), content)) {
-      tree->second.emplace(entry.name, git::PathEntry{entry.mode, entry.id});
-    }
-  }
-  const auto entry = tree->second.find(std::string(get_base_name(path)));
-  return entry != tree->second.end() ? std::optional(entry->second) : std::nullopt;
-}
-
-std::optional<git::PathEntry> PathResolver::find_leaf(std::string_view path) {
-  const std::optional<git::PathEntry> entry = find_entry(path);
-  return entry && entry->mode != git::kModeTree ? entry : std::nullopt;
-}
-
 }  // namespace weir::client

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "client/store/path_resolver.h"
 #include "client/store/paths.h"
 #include "git/object_walk.h"
 #include "platform/directory.h"
@@ -31,9 +32,9 @@ PathSelection::PathSelection(LocalRepository& repository, ObjectFetcher& fetcher
   const FetchingReader objects(repository, fetcher);
   const Directory root = Directory::open_root(repository.get_directory().work_tree);
   const std::optional<git::ObjectId> head = repository.read_head().commit;
+  PathResolver head_tree(objects, head ? git::peel_to_tree(objects, *head) : git::ObjectId());
   for (const std::string& pattern : patterns) {
-    if (!pattern.empty() && !root.get_status_below(pattern) &&
-        !(head && git::find_path(objects, git::peel_to_tree(objects, *head), pattern))) {
+    if (!pattern.empty() && !root.get_status_below(pattern) && !head_tree.find_entry(pattern)) {
       absent_patterns_.insert(pattern);
     }
     if (has_wildcard(pattern) && absent_patterns_.contains(pattern)) {

@@ -9,6 +9,7 @@
 #include "client/commands/editing/scratch_index.h"
 #include "client/commands/locks.h"
 #include "client/commands/workspace_lock.h"
+#include "client/store/path_resolver.h"
 #include "client/store/paths.h"
 #include "client/workspace/checkout/preconditions.h"
 #include "client/workspace/files/changed_paths.h"
@@ -49,13 +50,14 @@ void drop_unedited_copies(LocalRepository& repository, ObjectFetcher& fetcher,
                           const RevertMarker& marker) {
   const FetchingReader reader(repository, fetcher);
   const std::optional<git::ObjectId> head = repository.read_head().commit;
+  PathResolver head_tree(reader, head ? git::peel_to_tree(reader, *head) : git::ObjectId());
   const WorkingDirectory tree(repository);
   const auto index = EncodedIndex::read(repository.get_index_path(), repository.get_algorithm());
   const Attributes attributes = tree.get_checkin_attributes(index);
   for (const RevertedCopy& copy : list_reverted_copies(repository.get_directory())) {
     const auto entry = marker.find(copy.path);
-    const auto version = head && entry != marker.end() && copy.number > entry->second
-                             ? git::find_path(reader, git::peel_to_tree(reader, *head), copy.path)
+    const auto version = entry != marker.end() && copy.number > entry->second
+                             ? head_tree.find_entry(copy.path)
                              : std::nullopt;
     if (version && has_content(FileComparator(tree, attributes), copy, version->id)) {
       remove_file(copy.location);
@@ -117,8 +119,10 @@ class Reverter {
  private:
   std::optional<git::PathEntry> find_file(const git::ObjectId& commit,
                                           const std::string& path) const {
-    const auto entry = git::find_path(reader_, git::peel_to_tree(reader_, commit), path);
-    return entry && entry->mode != git::kModeTree ? entry : std::nullopt;
+    if (!resolvers_.contains(commit)) {
+      resolvers_.try_emplace(commit, reader_, git::peel_to_tree(reader_, commit));
+    }
+    return resolvers_.at(commit).find_leaf(path);
   }
 
   git::TreeEdits list_selected_base_versions() const {
@@ -349,6 +353,7 @@ class Reverter {
   const ProfileCheck profile_{repository_, index_};
   const FetchingReader reader_{repository_, fetcher_};
   const WorkingDirectory tree_{repository_};
+  mutable std::map<git::ObjectId, PathResolver> resolvers_;  // By commit.
   UnsubmittedCommits commits_;
   git::TreeEdits base_versions_;       // Of every file to revert.
   git::TreeEdits committed_versions_;  // Those of them whose file `commits_` change.

@@ -7,10 +7,11 @@
 
 #include <algorithm>
 
+#include "client/store/path_resolver.h"
 #include "client/virtual/mount_client.h"
 #include "client/virtual/mount_process.h"
-#include "client/virtual/tree_comparison.h"
 #include "client/workspace/history/revision.h"
+#include "git/attributes/conversion.h"
 #include "util/text.h"
 
 namespace weir::client {
@@ -18,7 +19,8 @@ namespace {
 
 constexpr uint64_t kMaxListBytes = 256 * kMebibyte;
 
-Bytes encode_paths(ByteView text) {
+Bytes encode_paths(ByteView content) {
+  const Bytes text = git::decode_user_text(content);
   Bytes paths;
   for (const std::string_view line : split_trimmed_lines(text)) {
     if (!line.empty()) {
