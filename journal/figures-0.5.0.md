@@ -105,6 +105,32 @@ where the link needs 169 s. [The journal](studio-storm.md#on-one-machine) has ev
 `bench/run request-cost` multiplies one count by ten for each operation, on the idle machine. 84 of the 90 pairs take under 1.5 times as long. Ten times the refs cost 3 to 7 times as much in five
 operations that run Git, which reads every local ref, and a restart beside 12,000 watchers 2.5 times. Those watchers raise a push's p99 from 13 to 16 ms.
 
+## The sizing runs
+
+A long and wide history was **measured**, with release 0.3.0, by `bench/run sizing load clone restart edge log`, on the preset [`studio`](../docs/benchmarks.md#generating-a-repository):
+2 million commits of 30 small files, 2 million files, 200,000 refs and 122 million objects. The nodes had 8 cores of a shared machine, and the client 8 others and a tmpfs.
+Each start had no file cached. The benchmark evicted a node's files whenever its heap and page cache together neared 16 GB on the voter, or 8 GB on the edge.
+
+| | Voter, with `cache.memory` of 4 GB | Edge, with 2 GB |
+|---|---|---|
+| Heap, caches included | 4.0 GB after a restart, and at most 4.5 GB | At most 4.4 GB |
+| Disk, without the unnamed file of 1 GB | 32 GB | 16 GB |
+| From a restart until `/readyz` | 19 to 25 s | 0.4 to 0.6 s; it reads through a voter at first |
+| The first sync after that, across 100 commits | 0.4 to 1.5 s | 0.3 to 1.3 s |
+| Building the history index. A new node copies it instead | 15 minutes, 4,700 CPU-seconds | 21 minutes, 5,000 CPU-seconds, with the download |
+| An import with all history in one push | **19 GB of memory and 50 GB of disk** at its peak, without the limit: use [`weir admin import`](../docs/operators/migration.md) | |
+
+| A clone with all history and a profile of 60,000 files | |
+|---|---|
+| Time at 1 Gbit/s | 57 to 62 s, of which the link needs 49 s for 6.2 GB |
+| Memory | 1.5 GB of heap; 2.4 GB resident, with mapped files |
+| Disk | 8.5 GB |
+| `git log -- PATH` for a file or its directory | 4.0 to 4.7 s, and 51 s for a directory that 442,000 commits change. A file takes 17 s until the workspace has [changed-path filters](../docs/users/settings.md#changed-path-filters), which take one core for 47 minutes or more. [`weir log`](../docs/users/history.md) needs none |
+
+Replacing a voter was **measured** with release 0.2.0, on the 80 GB [stand-in](figures-0.2.0.md#the-object-store), 1/500 of the studio. With an object store, the new voter
+copies 0.29 GB and is complete in 4 to 6 s. With local disks it copies at its link's speed, there 16.6 GB in 79 s. Three 8-core voters with
+6 GB of cache each served 300 agents as fast as local disks did, although the tip is 2.5 times that cache.
+
 ## Whole-tree agents
 
 `bench/run fleet --follow --read-percent 10`: 30 two-core VMs sync all 40,000 changed files of 100,000, and then a job reads a skewed tenth of the tree. Git had one storm and Weir three.
