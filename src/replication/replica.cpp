@@ -93,10 +93,10 @@ class Replica::Implementation {
         supervisor(is_voter() ? std::make_unique<EtcdSupervisor>(options, applied_state, *etcd,
                                                                  peers, *position_file, store)
                               : nullptr),
-        latency_monitor(is_voter()
-                            ? std::make_unique<LatencyMonitor>(
-                                  options, peers, [this] { return supervisor->is_follower(); })
-                            : nullptr),
+        latency_monitor(
+            is_voter() ? std::make_unique<LatencyMonitor>(
+                             options, peers, [this] { return supervisor->is_probed_follower(); })
+                       : nullptr),
         majority_log(is_voter() ? make_majority_log() : nullptr),
         barrier(get_log(), applied_state, get_attempt_timeout(options)),
         appender(get_log(), get_attempt_timeout(options)),

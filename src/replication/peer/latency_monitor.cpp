@@ -160,7 +160,13 @@ void LatencyMonitor::measure_round(const std::stop_token& stop_token) {
   for (const auto& [voter, latency] : others) {
     latencies_by_name.emplace(voter.name, latency);
   }
+  const bool was_degraded = degraded_voters_.contains(options_.self.name);
   degraded_voters_.record_round(Clock::now(), latencies_by_name, voters.size());
+  if (degraded_voters_.contains(options_.self.name) != was_degraded) {
+    spdlog::info("this voter is {} degraded: its quorum latency is {} ms, with {} ms for a sync",
+                 was_degraded ? "no longer" : "now", quorum_latency_.count(),
+                 get_disk_latency().count());
+  }
   detector_.record_round(Clock::now(), quorum_latency_, std::move(others));
 }
 

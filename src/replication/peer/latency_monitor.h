@@ -40,7 +40,7 @@ class SlowVoterDetector {
 class LatencyMonitor {
  public:
   // The arguments must outlive the monitor. It measures less often while `is_follower` returns
-  // true, since only a leader acts on the result.
+  // true, which must not wait for the disk: that would stop the measurements when they matter.
   LatencyMonitor(const ReplicaOptions& options, VoterClient& peers,
                  std::function<bool()> is_follower);
 

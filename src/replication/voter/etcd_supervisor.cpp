@@ -72,13 +72,17 @@ EtcdSupervisor::EtcdSupervisor(const ReplicaOptions& options, const AppliedState
   thread_ = std::jthread([this](const std::stop_token& stop_token) { run(stop_token); });
 }
 
+// An observation syncs the log, so on a slow disk one for each caller would form a long queue.
 VoterReport EtcdSupervisor::get_report() {
+  const uint64_t earlier_count = started_observation_count_;
   const std::scoped_lock lock(mutex_);
   if (!wal_reader_) {
     throw Error(ErrorCode::unavailable, "{}", problem_);
   }
-  observe_member();
-  return controller_.get_report();
+  if (observation_number_ <= earlier_count) {
+    observe_member();
+  }
+  return observed_report_;
 }
 
 bool EtcdSupervisor::is_leader() const {
@@ -482,6 +486,7 @@ void EtcdSupervisor::set_problem(const std::string& problem) {
 }
 
 void EtcdSupervisor::observe_member() {
+  const uint64_t number = ++started_observation_count_;
   const DiskStatus& disk = wal_reader_->refresh();
   controller_.observe(disk, has_quorum());
   if (disk.is_joining && controller_.is_trusted()) {
@@ -491,6 +496,8 @@ void EtcdSupervisor::observe_member() {
   if (const std::optional<ContinuityMarker> marker = controller_.get_marker()) {
     marker_file_.write(*marker, history_fence_.read_log_recovery_number());
   }
+  observed_report_ = controller_.get_report();
+  observation_number_ = number;
 }
 
 bool EtcdSupervisor::has_quorum() const {

@@ -25,7 +25,8 @@ class EtcdSupervisor {
   // The member does not run once the fence has found a later history.
   HistoryFence& get_history_fence() { return history_fence_; }
 
-  // Reads the disk again. Throws unavailable until the member of an earlier process has exited.
+  // The result of a read of the disk that begins after the call, and that concurrent calls share.
+  // Throws unavailable until the member of an earlier process has exited.
   VoterReport get_report();
 
   // Both are false without a quorum.
@@ -33,6 +34,8 @@ class EtcdSupervisor {
   bool is_follower() const;
   // Whether the latest probe has succeeded. Unlike the others it never waits for the disk.
   bool has_probed_quorum() const { return has_probed_quorum_; }
+  // Whether the latest probe has succeeded and found another leader. It never waits either.
+  bool is_probed_follower() const { return has_probed_quorum_ && !is_leader_; }
   // Whether the latest probe has succeeded, or else the member has then answered with its status,
   // which needs no sync and no leader. It never waits either.
   bool is_member_responsive() const { return is_member_responsive_; }
@@ -108,7 +111,9 @@ class EtcdSupervisor {
   std::atomic<bool> is_election_requested_ = false;
   std::atomic<bool> has_current_state_ = false;
   std::atomic<bool> has_probed_quorum_ = false;
+  std::atomic<bool> is_leader_ = false;  // Written under `mutex_`.
   std::atomic<bool> is_member_responsive_ = false;
+  std::atomic<uint64_t> started_observation_count_ = 0;
 
   // Used by `thread_` only.
   std::optional<File> directory_lock_;
@@ -121,9 +126,10 @@ class EtcdSupervisor {
   MarkerFile marker_file_;
   std::optional<WalReader> wal_reader_;                 // Empty until begin_rejoin() has succeeded.
   std::optional<Clock::time_point> member_start_time_;  // Empty while the member is stopped.
-  Clock::time_point quorum_time_;  // The start of the last read, unless a probe has failed.
-  bool is_leader_ = false;
-  bool is_log_absent_ = false;  // The log has been empty, and no member has started since.
+  Clock::time_point quorum_time_;    // The start of the last read, unless a probe has failed.
+  VoterReport observed_report_;      // Of the last observe_member() that succeeded.
+  uint64_t observation_number_ = 0;  // Of that call, from one.
+  bool is_log_absent_ = false;       // The log has been empty, and no member has started since.
   std::string problem_ = "the etcd member has not started yet";
 
   PeriodicTask probe_task_;
