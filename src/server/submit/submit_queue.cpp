@@ -20,15 +20,12 @@ constexpr int kMinHeldAttemptCount = 2;
 // A hold lasts this many times as long as the failed attempt, unless the batch lands first.
 constexpr int kHoldDurationFactor = 3;
 constexpr Milliseconds kMinHoldDuration{1'000};
-// A voter that lags for longer takes a barrier, whose failure names the cause.
-constexpr std::chrono::seconds kMaxCatchUpDuration{1};
 
 // Each submit has passed a barrier on the voter that received it. So a state that has reached
 // `sequence`, the latest of theirs, is current for all of them. Zero stands for an unknown one.
 RefSnapshot read_refs_at(Repository& repository, replication::Sequence sequence) {
   if (sequence > 0) {
-    replication::StatePtr state = repository.get_replica().wait_for_change(
-        sequence - 1, get_deadline_after(kMaxCatchUpDuration));
+    replication::StatePtr state = repository.get_replica().get_state();
     const auto record = find_repository(*state, repository.get_name());
     if (state->get_position().sequence >= sequence && record && record->id == repository.get_id()) {
       return {std::move(state), *record};
@@ -41,7 +38,8 @@ RefSnapshot read_refs_at(Repository& repository, replication::Sequence sequence)
 
 struct SubmitQueue::Entry {
   const proto::SubmitRequest& request;
-  proto::SubmitResult result;
+  absl::FunctionRef<bool()> should_leave;
+  std::optional<proto::SubmitResult> result;
   std::exception_ptr error;
   bool is_done = false;
   std::condition_variable changed;  // It is done, or first in its queue.
@@ -56,9 +54,10 @@ SubmitQueue::SubmitQueue(const SegmentReplicator& replicator, HoldSetter set_hol
           "weir_submit_repeated_batches_total",
           "Batches that were built again because the branch, a lock or a rule had changed")) {}
 
-proto::SubmitResult SubmitQueue::land_submit(Repository& repository,
-                                             const proto::SubmitRequest& request) {
-  Entry entry{request};
+std::optional<proto::SubmitResult> SubmitQueue::try_land_submit(
+    Repository& repository, const proto::SubmitRequest& request,
+    absl::FunctionRef<bool()> should_leave) {
+  Entry entry{request, should_leave};
   const std::pair key(repository.get_id(), request.branch());
   std::unique_lock lock(mutex_, std::defer_lock);
   Batch batch;
@@ -106,6 +105,11 @@ size_t SubmitQueue::land_batch(Repository& repository, const Batch& batch) {
   try {
     const Clock::time_point start_time = Clock::now();
     for (int failure_count = 0;; ++failure_count) {
+      if (Entry& first = *batch.front(); first.should_leave()) {
+        first.result.reset();
+        first.error = nullptr;
+        return 1;
+      }
       const Clock::time_point attempt_time = Clock::now();
       if (const size_t count =
               try_land_batch(repository, batch, failure_count >= kMaxInexactFenceCount)) {

@@ -22,13 +22,17 @@ class SubmitQueue {
   SubmitQueue(const SegmentReplicator& replicator, HoldSetter set_hold, Metrics& metrics);
 
   // The objects of `request` are committed. After an exception it may or may not land.
-  proto::SubmitResult land_submit(Repository& repository, const proto::SubmitRequest& request);
+  // Returns nullopt, with no effect, if `should_leave` returns true before an attempt to land it.
+  std::optional<proto::SubmitResult> try_land_submit(Repository& repository,
+                                                     const proto::SubmitRequest& request,
+                                                     absl::FunctionRef<bool()> should_leave);
 
  private:
   struct Entry;
   using Batch = std::vector<Entry*>;
 
-  // Sets the results of the first entries of `batch`, and returns their number.
+  // Sets the results of the first entries of `batch`, and returns their number. If the first one
+  // leaves the queue, it has none.
   size_t land_batch(Repository& repository, const Batch& batch);
   // Returns 0 if the branch, a lock or a rule changed meanwhile.
   size_t try_land_batch(Repository& repository, const Batch& batch, bool needs_exact_lock_fence);

@@ -22,6 +22,10 @@ constexpr std::string_view kHoldPath = "/peer/v1/branch-hold";
 constexpr PeerTimeouts kHoldTimeouts{.silent = 500ms, .busy = 1s};
 // Leaving a live voter by mistake only costs a repetition.
 constexpr PeerTimeouts kTimeouts{.silent = 1s, .busy = 20s};
+// How long the queue's voter may take to apply the log entries that a submit's sender has applied.
+constexpr Milliseconds kMaxLag = 250ms;
+// How long a voter that exceeded kMaxLag leaves the submits to the next one.
+constexpr Milliseconds kLaggingPeriod = 5s;
 
 prometheus::Counter& add_submit_counter(Metrics& metrics, const std::string& outcome) {
   return metrics.add_counter("weir_submits_total", "Submits that this node received",
@@ -63,14 +67,15 @@ proto::SubmitResult SubmitService::send_to_queue(Repository& repository,
                                                  proto::SubmitRequest request, bool& is_repeated) {
   request.set_applied_sequence(repository.get_replica().get_state()->get_position().sequence);
   for (const Peer& voter : repository.get_replica().get_membership().list_active_voters()) {
-    if (repositories_.get_replica().is_voter_degraded(voter.name)) {
+    if (voter.name == peers_.get_self().name) {
+      if (auto result = try_land_here(repository, request)) {
+        return std::move(*result);
+      }
       continue;
     }
-    if (voter.name == peers_.get_self().name) {
-      break;
-    }
     try {
-      if (!peers_.is_suspected(voter)) {
+      if (!peers_.is_suspected(voter) &&
+          !repositories_.get_replica().is_voter_degraded(voter.name)) {
         return call_voter(voter, request);
       }
     } catch (const Error& error) {
@@ -78,7 +83,27 @@ proto::SubmitResult SubmitService::send_to_queue(Repository& repository,
       is_repeated = true;
     }
   }
-  return queue_.land_submit(repository, request);
+  return queue_.try_land_submit(repository, request, [] { return false; }).value();
+}
+
+std::optional<proto::SubmitResult> SubmitService::try_land_here(
+    Repository& repository, const proto::SubmitRequest& request) {
+  const auto is_slow = [&] {
+    return Clock::now() < lagging_until_.load() ||
+           repositories_.get_replica().is_voter_degraded(peers_.get_self().name);
+  };
+  if (is_slow()) {
+    return std::nullopt;
+  }
+  const replication::Sequence sequence = request.applied_sequence();
+  if (sequence > 0 && repository.get_replica()
+                              .wait_for_change(sequence - 1, get_deadline_after(kMaxLag))
+                              ->get_position()
+                              .sequence < sequence) {
+    lagging_until_ = get_deadline_after(kLaggingPeriod);
+    return std::nullopt;
+  }
+  return queue_.try_land_submit(repository, request, is_slow);
 }
 
 proto::SubmitResult SubmitService::call_voter(const Peer& voter,
@@ -126,8 +151,12 @@ void SubmitService::serve_voter(net::Request& request, net::Response& response) 
       parse_message<proto::SubmitRequest>(request.read_body(wire::kMaxRequestBytes));
   disk_.check_free_space();  // A replay writes a segment. The caller goes on to the next voter.
   const RepositoryPointer repository = repositories_.get_repository(submit.repository_id());
-  response.send(net::kBinaryContentType,
-                queue_.land_submit(*repository, submit).SerializeAsString());
+  const std::optional<proto::SubmitResult> result = try_land_here(*repository, submit);
+  if (!result) {
+    throw Error(ErrorCode::conflict, "voter {} is degraded, or lags behind the log by more than {}",
+                peers_.get_self().name, format_duration(kMaxLag));
+  }
+  response.send(net::kBinaryContentType, result->SerializeAsString());
 }
 
 void SubmitService::serve_landing(net::Request& request, net::Response& response) {

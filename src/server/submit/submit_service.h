@@ -30,6 +30,10 @@ class SubmitService {
   // Sets `is_repeated` if it has asked more than one voter.
   proto::SubmitResult send_to_queue(Repository& repository, proto::SubmitRequest request,
                                     bool& is_repeated);
+  // Returns nullopt, with no effect, while this voter is degraded or has lately lagged behind a
+  // submit's sender. Its batches would lose every race with those of the next voter.
+  std::optional<proto::SubmitResult> try_land_here(Repository& repository,
+                                                   const proto::SubmitRequest& request);
   proto::SubmitResult call_voter(const Peer& voter, const proto::SubmitRequest& request);
   void hold_branch_on_voters(const proto::BranchHold& hold);
   void set_local_hold(const proto::BranchHold& hold);
@@ -42,6 +46,7 @@ class SubmitService {
   const DiskSpace& disk_;
   BranchHolds& branch_holds_;
   SubmitQueue queue_;
+  std::atomic<Deadline> lagging_until_;
   prometheus::Counter& landed_count_;
   prometheus::Counter& refused_count_;
 };
