@@ -58,5 +58,7 @@ inline constexpr std::string_view kBusyHeader = "Weir-Busy";
 inline constexpr std::string_view kIfIdleHeader = "Weir-If-Idle";
 // In a request: a voter that is still copying a large push refuses it at once, as overloaded.
 inline constexpr std::string_view kIfCurrentHeader = "Weir-If-Current";
+// In a request: a voter with a degraded disk refuses it at once, as unavailable.
+inline constexpr std::string_view kIfHealthyHeader = "Weir-If-Healthy";
 
 }  // namespace weir::wire

@@ -140,8 +140,10 @@ void Remote::download(const RemoteRequest& request, Bytes& buffer,
                             is_bulk ? net::kLargeTransferValue : net::kSmallTransferValue);
   // A repetition waits on any node, since the others may be unreachable.
   std::optional<RemoteRequest> first_request;
-  if (request.prefers_current_node && state_->nodes.get_count() > 1) {
-    first_request.emplace(sized_request).headers.set(wire::kIfCurrentHeader, "1");
+  const bool reads_refs = request.endpoint == wire::kRefsEndpoint;
+  if ((request.prefers_current_node || reads_refs) && state_->nodes.get_count() > 1) {
+    first_request.emplace(sized_request)
+        .headers.set(reads_refs ? wire::kIfHealthyHeader : wire::kIfCurrentHeader, "1");
   }
   TransferTurn turn(queue_.get());
   const DownloadState download{turn, state_->sync_timer.begin_download({}), is_bulk,

@@ -21,6 +21,10 @@ std::optional<std::string> ReadinessCheck::find_problem() const {
         "the node is out of memory: an allocation failed {:.0f} s ago, with a limit of {}",
         get_seconds_since(failures.last_time), format_byte_count(read_memory_limit_bytes()));
   }
+  // The checks below wait for that disk.
+  if (replica.has_degraded_disk()) {
+    return "the disk syncs much more slowly than those of a majority of the voters";
+  }
   try {
     replica.read_current_state(kBarrierTimeout);
     replica.check_write_quorum(kBarrierTimeout);
@@ -40,9 +44,6 @@ std::optional<std::string> ReadinessCheck::find_problem() const {
   }
   if (disk.get_available_bytes() < kMinAvailableBytes) {
     return disk.describe_shortage() + ", so the node cannot serve new commits";
-  }
-  if (replica.has_degraded_disk()) {
-    return "the disk syncs much more slowly than those of a majority of the voters";
   }
   return std::nullopt;
 }

@@ -20,6 +20,7 @@
 #include "server/locks/routes.h"
 #include "server/maintenance/routes.h"
 #include "server/native/routes.h"
+#include "server/node/degraded_reads.h"
 #include "server/node/node_metrics.h"
 #include "server/node/probe_routes.h"
 #include "server/node/service_manager.h"
@@ -269,6 +270,7 @@ void Node::register_routes() {
   register_receive_pack_routes(
       router_, {replica_, repositories_, admission_, peers_, disk_, replicator_, pushes_,
                 forwarder_, metrics_, authorizer_ != nullptr});
+  forward_reads_while_degraded(router_.get_routes(), replica_, forwarder_);
   register_large_file_routes(router_, {repositories_, admission_, edge_cache_.get(), pushes_,
                                        config_.push_limits, forwarder_});
   register_swarm_routes(router_, {replica_, peers_, repositories_, admission_, sites_, metrics_});

@@ -76,6 +76,12 @@ void RequestDispatcher::handle_request(net::Request& request, net::Response& res
     response.send(net::kTextContentType, "this node serves another history\n");
     return;
   }
+  // Also before it, since the authorization may take a barrier.
+  if (request.headers.find(wire::kIfHealthyHeader) && log_.has_degraded_disk()) {
+    throw Error(ErrorCode::unavailable,
+                "the voter's disk is degraded, and the request has the header {}",
+                wire::kIfHealthyHeader);
+  }
   if (admission_.is_busy()) {
     if (request.headers.find(wire::kIfIdleHeader)) {
       throw Error(ErrorCode::overloaded, "the node is busy, and the request has the header {}",

@@ -62,6 +62,10 @@ bool can_load_repository(RepositoryRegistry& repositories, replication::Reposito
 
 }  // namespace
 
+bool is_forwarded_request(const net::Request& request) {
+  return request.headers.find(kForwardedHeader).has_value();
+}
+
 Sink& start_relayed_response(net::ResponseStream& input, net::Response& response) {
   response.status = input.get_status();
   copy_headers(kResponseHeaders, input.get_headers(), response.headers);
@@ -79,7 +83,7 @@ Route WriteForwarder::wrap_route(Route route, net::Handler forward) {
   route.placement = Placement::any_node;
   route.handler = [this, handler = std::move(route.handler), forward = std::move(forward)](
                       net::Request& request, net::Response& response) {
-    const bool is_forwarded = request.headers.find(kForwardedHeader).has_value();
+    const bool is_forwarded = is_forwarded_request(request);
     const auto is_healthy = [&] {
       return disk_.has_free_space() && !replica_.is_voter_degraded(peers_.get_self().name);
     };
@@ -232,7 +236,7 @@ std::unique_ptr<net::ResponseStream> WriteForwarder::send(const Peer& voter,
 }
 
 void WriteForwarder::forward_to_voter(net::Request& request, net::Response& response) {
-  if (request.headers.find(kForwardedHeader)) {
+  if (is_forwarded_request(request)) {
     throw Error(ErrorCode::unavailable, "edge {} received a request that was already forwarded",
                 peers_.get_self().name);
   }

@@ -21,6 +21,9 @@ struct WritableVoter {
   std::optional<net::Headers::Field> condition;
 };
 
+// Whether another node has forwarded `request`, which is then not forwarded again.
+bool is_forwarded_request(const net::Request& request);
+
 // Starts `response` with the status and the headers of a voter's `input`, and returns its body.
 Sink& start_relayed_response(net::ResponseStream& input, net::Response& response);
 
