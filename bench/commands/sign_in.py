@@ -7,6 +7,7 @@ the ID tokens beforehand, each with 200 groups. Every sign-in opens a new TLS co
 import argparse
 import json
 import multiprocessing
+import os
 import ssl
 import time
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
@@ -26,6 +27,7 @@ GROUPS = ["art", *(f"directory-group-{index}" for index in range(199))]
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--accounts", type=parse_count, default=9000)
     parser.add_argument("--rate", type=parse_count, default=150, help="sign-ins a second")
+    parser.add_argument("--server-cores", type=int, default=0, help="cores that only servers use")
 
 
 def sign_tokens(studio: SignInCluster, count: int) -> list[str]:
@@ -81,6 +83,9 @@ def measure_run(context: Context, studio: SignInCluster) -> None:
 
 
 def run_benchmark(context: Context) -> None:
+    cores, server_core_count = sorted(os.sched_getaffinity(0)), context.options.server_cores
     for _ in range(context.options.runs):
+        os.sched_setaffinity(0, cores[:server_core_count] or cores)
         with context.make_server_directory() as path, run_sign_in_cluster(path) as studio:
+            os.sched_setaffinity(0, cores[server_core_count:])
             measure_run(context, studio)
