@@ -138,6 +138,7 @@ later one supersedes says so at its top.
 - [Prefetch](prefetch.md)
 - [Changed-path filters](changed-path-filters.md)
 - [A path's history on the server](path-history.md)
+- [The features of 0.6.0 at 2 million commits](two-million-commits.md)
 - [Timing every feature beside Git](feature-sweep.md)
 
 ## Large files, locks and submits

@@ -49,7 +49,7 @@ It reads every tree of the commit. The profile is flat: inflating, the object in
 | One thread | 0.41, 0.46, 0.35 | 0.41, 0.45, 0.34 |
 | All cores | 0.31, 0.26, 0.24 | 0.58, 0.48, 0.44 |
 
-Four cores should meet 0.2 s; that was not measured. The earlier 1.0 to 1.3 s are of a history of 20,000 commits, so they do not compare. One thread also took 1.14 s here once, on the node that had received the push, under `perf` and beside a build.
+Four cores should meet 0.2 s; that was not measured. [At 2 million commits, eight do not](two-million-commits.md#the-web-interface). The earlier 1.0 to 1.3 s are of a history of 20,000 commits, so they do not compare. One thread also took 1.14 s here once, on the node that had received the push, under `perf` and beside a build.
 
 When a task of oneTBB throws, a nested loop in a sibling task returns early and without an exception. That would leave null blocks after a client's disconnect, so each loop has an isolated context.
 

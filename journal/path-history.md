@@ -36,7 +36,7 @@ A page's cursor is a count of entries, which any node accepts. The node that gav
 | A blame | 0.13 s (0.03 to 2.5) | 0.06 to 0.08 s, of files under 20 lines |
 | Git: following; without; blame | 4.3; 0.57; 0.90 s | 40; 40; 6.5 s |
 
-The history index alone took 494 CPU-seconds in an earlier run of `deep`, so the path index costs roughly 250 more. By its format, `studio` would have about 530 MB on disk and 16 MB in memory; that was not run.
+The history index alone took 494 CPU-seconds in an earlier run of `deep`, so the path index costs roughly 250 more. By its format, `studio` would have about 530 MB on disk and 16 MB in memory. [A later run](two-million-commits.md) found 606 MB, a far dearer build, and faster queries.
 Following renames at 2 million commits missed 0.2 s in two of three queries at this load. The slowest blames were slower than Git's, 2.5 s against 1.3; their revisions were not counted.
 
 **A blame of 500 revisions.** A generated file of 3,500 lines and 137 KB changed in every 40th of 20,000 commits, by five edited lines and one new one. With f3284272, three voters and a shallow workspace on three cores and tmpfs,

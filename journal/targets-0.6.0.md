@@ -99,8 +99,8 @@ With Git 2.56, and a profile of 60,000 files in a tree of 2 million.
 | `git status`, `add`, `commit` and `switch` in 0.15 s | [0.04, 0.09, 0.09 and 0.11 s](check-daily-work.md#targets) | Met |
 | `git stash` and a rebase in 0.5 s | [0.44 s (0.40 to 0.59) and 0.39 s](check-daily-work.md#targets). [One earlier median](safe-sparse-index.md#measurements) of the stash was 0.52 s | Met, narrowly |
 | `git status` after a sync with 500,000 files in 0.3 s | [0.46 s](check-daily-work.md#targets) | **Missed**: Git writes the whole index again |
-| A path's first 100 commits of 2 million in 0.2 s | [0.15, 0.23 and 0.26 s; 0.08 to 0.14 s without renames](path-history.md#results), before copies were followed | **Missed** in two of three queries that follow renames, at a load average near 100 |
-| A blame of 500 revisions in 1 s | [0.69 to 0.80 s for a generated file of 3,500 lines](path-history.md#results), among 20,000 commits. Files of git/git took up to 2.5 s, with revisions not counted | Met there; not run at 2 million commits |
+| A path's first 100 commits of 2 million in 0.2 s | [0.13 s; one of 180 files took 0.34 s, and the others at most 0.17](two-million-commits.md#a-paths-history), on reserved cores | Met, but for that one query |
+| A blame of 500 revisions in 1 s | [0.53 to 0.92 s for a generated file of 3,510 lines](two-million-commits.md#a-paths-history), at 2 million commits. [Files of git/git](path-history.md#results) took up to 2.5 s under load, with revisions not counted | Met |
 | `weir log` and `weir blame` equal Git's | [All 670 blames, all 1,296 logs of two histories, and 233 of 240 logs of a third](check-daily-work.md#copies-in-weir-log) | **Missed** for 7 logs: the search for copies is bounded |
 | `weir edit` in 0.3 s | [0.05 s](check-daily-work.md#targets), beside 1,000 locks | Met; not run with a long history |
 | `weir submit -m` in 0.3 s | [0.39 and 0.41 s](check-daily-work.md#targets) | **Missed** on the loaded machine: about 20 processes in sequence |
@@ -117,7 +117,7 @@ With Git 2.56, and a profile of 60,000 files in a tree of 2 million.
 | Users' content never runs, the cookie serves no other origin, and only readers see a repository | [An independent check](check-web.md#targets) found the browser's cache and disguised names, which are fixed | Met in Chromium |
 | `user disable` acts as soon as a revocation, and no secret is in the state | [The next request was refused, and no file of a node had one](check-web.md#targets) | Met |
 | `raw` streams 4 GB | [4.1 GiB in 6.0 s, with the right checksum](downloads.md#measurements) | Met |
-| A page's data in 0.2 s at p99, on an idle node | [At most 23 ms](web-interface.md#times), with 20,000 commits. A node's first search takes [0.24 to 0.31 s on two cores](check-web.md#the-first-search), with 200 | **Missed** by the first search, which reads every tree. Met for the others |
+| A page's data in 0.2 s at p99, on an idle node | [At most 0.14 s, for a history](two-million-commits.md#the-web-interface), at 2 million commits. The slowest of 600 histories took 0.43 s, and a node's first search 0.28 and 0.30 s | Met at p99. **Missed** by the first search, which reads every tree: 2 to 3 CPU-seconds |
 | A commit of 40,000 files and a directory of 100,000 entries open at once | [A page takes 12 to 36 ms](web-interface.md#times) | Met |
 | A page's data in 1 s beside a storm | [At most 0.39 s beside 64 clones](web-interface.md#times) | Not run beside a storm |
 | Browsing does not slow a storm | | Not run |
