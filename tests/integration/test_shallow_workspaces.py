@@ -163,8 +163,9 @@ def test_status_knows_a_synced_branch_outside_the_refspecs(origin):
     workspace = origin.clone("--depth", "1")
     for arguments in (["sync", "refs/pull/7/head"], ["sync", "side"], ["fetch"]):
         workspace.run_weir(*arguments)
-        assert workspace.get_json("status")["expiring"] == []
+        assert workspace.get_json("status", "--offline")["expiring"] == []
 
+    origin.push(":refs/pull/7/head")
     origin.commit({"side": "rewritten"}, "side", commits[0])
     workspace.run_weir("sync", "origin/side")
     [base] = workspace.get_json("status")["expiring"]
