@@ -379,6 +379,9 @@ def test_workload_signs_in_from_a_file_and_renews_from_it(studio, machine):
     assert not (machine.directory / "config").exists()
     assert machine.get_caller(env={"WEIR_TOKEN": printed_token})["identity"] == "ci"
 
+    refusal = machine.run_weir(*login[:-1], "/dev/stdin", stdin=signed_token, check=False)
+    assert refusal.returncode == 2 and "add --print-token" in refusal.stderr
+
     token_file.write_text(signed_token + "\r\n", encoding="utf-16")
     machine.run_weir(*login)
     machine.run_weir("clone", machine.url, machine.workspace)

@@ -51,6 +51,14 @@ void show_prompt(const client::DevicePrompt& prompt) {
 
 void run_login(Console& console, const Arguments& arguments) {
   const std::string url = arguments.choose_url();
+  // A renewal would read the standard input of another command, which may be Git's protocol.
+  const Path token_file = arguments.workload_token_file;
+  if (!arguments.prints_token && exists(token_file) && !is_regular_file(token_file)) {
+    throw Error(ErrorCode::invalid_input,
+                "--workload-token-file {} is not a regular file, and each renewal reads it again; "
+                "for a pipe, add --print-token",
+                quote_text(token_file.string()));
+  }
   client::LoginResult result = arguments.workload_token_file.empty()
                                    ? client::sign_in_user(url, show_prompt)
                                    : client::sign_in_workload(url, arguments.workload_token_file);
