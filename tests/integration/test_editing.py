@@ -143,6 +143,15 @@ def test_submit_refuses_bad_paths_and_an_empty_message(origin, workspace):
     assert list_last_changes(origin) == [f"M\t{HERO}"]
 
 
+@pytest.mark.parametrize("paths", [[], ["art"]])
+def test_submit_names_a_repository_that_it_leaves_out(origin, workspace, paths):
+    save(workspace, {"art/new/plain": "1", "art/new/plugin/file": "1"})
+    workspace.run("init", "-q", "art/new/plugin")
+    warning = workspace.run_weir("submit", "-m", "Text", *paths).stderr
+    assert "a .git of its own" in warning and warning.split(":\n")[1].split() == ["art/new/plugin"]
+    assert list_last_changes(origin) == ["A\tart/new/plain"]
+
+
 def test_submit_beside_a_locked_new_file_is_no_success(workspace):
     workspace.run_weir("edit", "--new", "art/new.psd")
     save(workspace, {"art/new.psd": "new"})

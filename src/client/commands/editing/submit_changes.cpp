@@ -42,8 +42,8 @@ StatusPaths select_changed_paths(LocalRepository& repository, ObjectFetcher& fet
                                 patterns.empty() ? std::vector<std::string>{""} : patterns);
   StatusPaths changes = list_changed_paths(repository, selection.list_roots());
   std::vector<std::string> known_paths;
-  for (auto* paths :
-       {&changes.tracked, &changes.staged, &changes.untracked, &changes.staged_submodules}) {
+  for (auto* paths : {&changes.tracked, &changes.staged, &changes.untracked,
+                      &changes.staged_submodules, &changes.nested_repositories}) {
     std::erase_if(*paths, [&](const std::string& path) { return !selection.contains(path); });
     std::ranges::copy(*paths, std::back_inserter(known_paths));
   }
@@ -54,6 +54,12 @@ StatusPaths select_changed_paths(LocalRepository& repository, ObjectFetcher& fet
                 "these submodules:{}\n"
                 "Run 'git commit' and then 'weir submit', or name only other paths.",
                 format_list(changes.staged_submodules));
+  }
+  if (!changes.nested_repositories.empty()) {
+    fetcher.get_progress().warn(
+        "these directories are left out, because each has a .git of its own; remove that to submit "
+        "their files:" +
+        format_list(changes.nested_repositories));
   }
   if (selection.list_unmatched_patterns(known_paths).empty()) {
     return changes;

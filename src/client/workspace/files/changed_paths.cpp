@@ -118,8 +118,15 @@ StatusPaths list_changed_paths(const LocalRepository& repository,
     if (!fits_command_line(directories)) {
       directories.clear();
     }
+    std::erase_if(changes.untracked, is_directory_path);
     std::ranges::move(run_status(repository, directories, /*lists_every_file=*/true).untracked,
                       std::back_inserter(changes.untracked));
+  }
+  // A status of every file lists only a repository as a directory.
+  for (const std::string& path : changes.untracked) {
+    if (is_directory_path(path)) {
+      changes.nested_repositories.push_back(path.substr(0, path.size() - 1));
+    }
   }
   std::erase_if(changes.untracked, is_directory_path);
   apply_index_spelling(repository, changes.untracked);

@@ -6,12 +6,13 @@
 
 namespace weir::client {
 
-// Sorted paths. Nested repositories are left out, and only the last list has submodules.
+// Sorted paths. Only the last two lists have submodules and other nested repositories.
 struct StatusPaths {
   std::vector<std::string> tracked;    // The staged or the working version differs from HEAD.
   std::vector<std::string> staged;     // Those of `tracked` whose staged version does.
   std::vector<std::string> untracked;  // Those that are not ignored.
   std::vector<std::string> staged_submodules;  // Added, removed or at another commit than in HEAD.
+  std::vector<std::string> nested_repositories;  // Neither tracked nor ignored.
 };
 
 // Looks at and below the literal `paths`, where "" is the root. With few paths, its cost does not
