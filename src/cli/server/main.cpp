@@ -146,7 +146,8 @@ void add_recover_command(CLI::App& app) {
       ->type_name("FILE")
       ->required();
   command->add_flag("--accept-data-loss", options->is_confirmed,
-                    "Recover; without this, only say what would be kept and what may be lost");
+                    "Recover, with --replace or --clone; without this, only say what would be kept "
+                    "and what may be lost");
   command->add_flag("--drop-absent-segments", options->drops_absent_segments,
                     "Roll a repository back to before the first segment that this voter lacks");
   command

@@ -94,8 +94,9 @@ void add_clone_command(CLI::App& app, Console& console) {
       ->type_name("SPEC")
       ->default_str(arguments->clone.filter);
   command
-      ->add_option("--depth", arguments->overrides.depth,
-                   "Fetch only the last N commits of the one branch, tag or commit")
+      ->add_option(
+          "--depth", arguments->overrides.depth,
+          "Fetch only the last N commits of the one branch, tag or commit; 0 is the whole history")
       ->type_name("N")
       ->check(CLI::Range(0, INT32_MAX).description(""));
   add_agent_options(*command, *arguments);
