@@ -8,6 +8,7 @@ later one supersedes says so at its top.
 
 - [The targets of 0.6.0: met, missed and not run](targets-0.6.0.md)
 - [A check of the operators' procedures](check-manual.md)
+- [A check of careless input, and of scripts written for 0.5.0](check-input.md)
 - [Ordinary work against release 0.5.0](against-0.5.0.md)
 - [A first review of bundles, admission, sites, sign-in and the barrier](review-0.6.0.md)
 - [Small operations against release 0.2.0](against-0.2.0.md)
