@@ -85,7 +85,7 @@ void remove_stopped_learner(EtcdClient& etcd, VoterClient& peers, const EtcdMemb
                 [&](const Member& voter) { return voter.etcd_peer_url != learner.peer_url; });
   const auto is_running = [&] {
     return std::ranges::any_of(peers.read_statuses(voters, {}), [](const auto& status) {
-      return status && status->report.standing != Standing::waiting;
+      return status && status->report.rejoin_state != RejoinState::waiting;
     });
   };
   const auto is_still_learner = [&](const EtcdMember& member) {

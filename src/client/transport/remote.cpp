@@ -6,7 +6,7 @@
 
 #include "client/transport/hedge.h"
 #include "client/transport/retry_policy.h"
-#include "client/transport/transfer_turn.h"
+#include "client/transport/transfer_permit.h"
 #include "net/queue_progress.h"
 #include "net/write_outcome.h"
 #include "wire/protocol.h"
@@ -53,7 +53,7 @@ std::vector<NodeIndex> list_excluded_nodes(const NodeSet& nodes, const RemoteReq
 
 // What distinguishes a download from a stream.
 struct Remote::DownloadState {
-  TransferTurn& turn;
+  TransferPermit& permit;
   SyncStart sync_start;
   bool is_bulk = false;
   bool waits_for_site = false;  // Many clients may need its bytes, which should cross a link once.
@@ -145,18 +145,18 @@ void Remote::download(const RemoteRequest& request, Bytes& buffer,
     first_request.emplace(sized_request)
         .headers.set(reads_refs ? wire::kIfHealthyHeader : wire::kIfCurrentHeader, "1");
   }
-  TransferTurn turn(queue_.get());
-  const DownloadState download{turn, state_->sync_timer.begin_download({}), is_bulk,
+  TransferPermit permit(queue_.get());
+  const DownloadState download{permit, state_->sync_timer.begin_download({}), is_bulk,
                                /*waits_for_site=*/is_bulk || request.affinity};
   const absl::Cleanup end_download = [&] { state_->sync_timer.end_download(Clock::now()); };
   const auto receive = [&](Attempt& attempt) {
     const std::optional<RemoteRequest> conditional = std::exchange(first_request, std::nullopt);
     receive_hedged(conditional ? *conditional : sized_request, attempt,
-                   /*is_spread=*/request.affinity && !turn.is_held(), buffer);
+                   /*is_spread=*/request.affinity && !permit.is_held(), buffer);
     if (request.affinity) {
       state_->hedge_policy.record_slice(Clock::now() - attempt.get_start_time());
     }
-    turn.release();
+    permit.release();
     attempt.release_bulk_slot();
     accept(buffer);
   };
@@ -164,7 +164,7 @@ void Remote::download(const RemoteRequest& request, Bytes& buffer,
     run_with_retries(request, receive, download);
   } catch (const Error& error) {
     if (is_outage(error.get_code())) {
-      turn.record_outage(error);
+      permit.record_outage(error);
     }
     throw;
   }
@@ -258,27 +258,27 @@ void Remote::avoid_preferred_node() {
 }
 
 void Remote::run_with_retries(const RemoteRequest& request, absl::FunctionRef<void(Attempt&)> run) {
-  TransferTurn turn;
-  run_with_retries(request, run, {turn});
+  TransferPermit permit;
+  run_with_retries(request, run, {permit});
 }
 
 void Remote::run_with_retries(const RemoteRequest& request, absl::FunctionRef<void(Attempt&)> run,
                               const DownloadState& download) {
-  TransferTurn& turn = download.turn;
+  TransferPermit& permit = download.permit;
   RetryPolicy policy = create_retry_policy();
   int redirect_count = 0;
   const Clock::time_point start_time = Clock::now() - spent_retry_time_;
   bool has_other_choice = state_->nodes.get_count() > 1 && !request.needs_owner;
   while (true) {
-    if (turn.acquire()) {
-      policy = create_retry_policy();  // The wait for the first turn does not count as retrying.
+    if (permit.acquire()) {
+      policy = create_retry_policy();  // The wait for the first permit does not count as retrying.
     }
     check_not_cancelled();
     const std::stop_token redirect_token = state_->get_redirect_token();
     const bool is_site_bound = download.waits_for_site && policy.may_wait_for_site() &&
                                state_->directory.get_site_nodes().is_exclusive(get_unix_time());
     const std::optional<NodeIndex> node =
-        acquire_node(request, policy, turn.is_held(), download.is_bulk, is_site_bound);
+        acquire_node(request, policy, permit.is_held(), download.is_bulk, is_site_bound);
     if (!node) {
       const Milliseconds delay = is_site_bound ? policy.finish_site_round() : policy.finish_round();
       sleep_unless_stopped(stop_token_,

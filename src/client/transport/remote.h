@@ -84,7 +84,8 @@ class Remote {
   Remote for_fallback(Clock::time_point start_time) const;
 
   // Returns a copy for the downloads of one transfer. If `is_small` and the nodes are near, they
-  // take turns on one connection, since a TLS handshake costs both ends more than it could gain.
+  // run one at a time on one connection, since a TLS handshake costs both ends more than it could
+  // gain.
   Remote for_transfer(bool is_small) const;
   // Whether the downloads of this copy always run one at a time.
   bool uses_one_connection() const;
@@ -166,7 +167,7 @@ class Remote {
   std::shared_ptr<State> state_;
   std::stop_token stop_token_;
   Milliseconds spent_retry_time_{0};
-  std::shared_ptr<TransferQueue> queue_;  // Null if downloads never take turns.
+  std::shared_ptr<TransferQueue> queue_;  // Null if downloads are never serialized.
   bool is_large_transfer_ = false;
 };
 

@@ -28,14 +28,14 @@ bool has_file(const DiskStatus& disk, const Bytes& identity) {
 
 void RejoinController::begin(const DiskStatus& disk, const std::optional<ContinuityMarker>& marker,
                              bool has_applied_entries) {
-  failed_assist_count_ += standing_ == Standing::assisting ? 1 : 0;
+  failed_assist_count_ += rejoin_state_ == RejoinState::assisting ? 1 : 0;
   disk_ = disk;
   has_quorum_ = false;
   is_disk_swapped_ = false;
   marker_position_ = marker ? marker->position : RaftPosition{};
   const bool is_continuous =
       marker && has_file(disk, marker->file_identity) && disk.position >= marker->position;
-  standing_ = is_continuous && !is_disk_suspect_ ? Standing::trusted : Standing::waiting;
+  rejoin_state_ = is_continuous && !is_disk_suspect_ ? RejoinState::trusted : RejoinState::waiting;
 
   // On a blank node the marker may be left from an earlier cluster in the same directory.
   const bool is_blank = disk.is_empty() && !has_applied_entries;
@@ -51,32 +51,32 @@ LocalEvidence RejoinController::get_evidence(HistoryEvidence history) const {
           .history = std::move(history)};
 }
 
-StartDecision RejoinController::decide(const VoterSurvey& survey, HistoryEvidence history) {
-  StartDecision decision = decide_start(get_evidence(std::move(history)), survey);
+StartDecision RejoinController::decide(const VoterReports& poll, HistoryEvidence history) {
+  StartDecision decision = decide_start(get_evidence(std::move(history)), poll);
   switch (decision.action) {
     case StartAction::claim:
-      standing_ = Standing::claiming;
+      rejoin_state_ = RejoinState::claiming;
       break;
     case StartAction::start_trusted:
-      standing_ = Standing::trusted;
+      rejoin_state_ = RejoinState::trusted;
       break;
     case StartAction::start_assisting:
-      standing_ = Standing::assisting;
+      rejoin_state_ = RejoinState::assisting;
       target_position_ = decision.target_position;
       break;
     default:
-      standing_ = Standing::waiting;
+      rejoin_state_ = RejoinState::waiting;
   }
   return decision;
 }
 
 void RejoinController::declare_disk_current() {
-  standing_ = Standing::trusted;
+  rejoin_state_ = RejoinState::trusted;
   target_position_ = {};
 }
 
 void RejoinController::complete_replacement() {
-  standing_ = Standing::assisting;
+  rejoin_state_ = RejoinState::assisting;
   disk_ = {.is_joining = true};
   known_commit_index_ = 0;
   marker_position_ = {};
@@ -92,7 +92,7 @@ void RejoinController::observe(const DiskStatus& disk, bool has_quorum) {
   disk_ = disk;
   has_quorum_ = has_quorum;
   if (has_quorum && disk.position >= target_position_) {
-    standing_ = Standing::trusted;
+    rejoin_state_ = RejoinState::trusted;
     target_position_ = {};
     failed_assist_count_ = 0;
   }
@@ -102,11 +102,11 @@ bool RejoinController::should_stop(Milliseconds run_time) const {
   // The timeout grows, so that a member with much to catch up on gets enough time in the end.
   const Milliseconds timeout =
       kAssistTimeout * std::min(failed_assist_count_ + 1, kMaxTimeoutFactor);
-  return is_disk_swapped_ || (standing_ == Standing::assisting && run_time > timeout);
+  return is_disk_swapped_ || (rejoin_state_ == RejoinState::assisting && run_time > timeout);
 }
 
 std::optional<ContinuityMarker> RejoinController::get_marker() const {
-  if (standing_ != Standing::trusted || disk_.is_empty() || is_disk_swapped_) {
+  if (rejoin_state_ != RejoinState::trusted || disk_.is_empty() || is_disk_swapped_) {
     return std::nullopt;
   }
   return ContinuityMarker{disk_.file_identities.back(), disk_.position, get_commit_index(disk_)};
@@ -114,7 +114,7 @@ std::optional<ContinuityMarker> RejoinController::get_marker() const {
 
 VoterReport RejoinController::get_report() const {
   return {.name = name_,
-          .standing = standing_,
+          .rejoin_state = rejoin_state_,
           .position = get_position(disk_),
           .has_log = !disk_.is_empty(),
           .known_commit_index = std::max(known_commit_index_, get_commit_index(disk_)),

@@ -1,4 +1,4 @@
-// The memory of one voter's process between the decisions of start_decision.h: its standing, and
+// The memory of one voter's process between the decisions of start_decision.h: its RejoinState, and
 // the continuity marker that it may write. No I/O and no clock.
 
 #pragma once
@@ -45,15 +45,15 @@ class RejoinController {
   void begin(const DiskStatus& disk, const std::optional<ContinuityMarker>& marker,
              bool has_applied_entries);
 
-  // If it is true after begin(), the member starts with no survey.
-  bool is_trusted() const { return standing_ == Standing::trusted; }
+  // If it is true after begin(), the member starts with no poll.
+  bool is_trusted() const { return rejoin_state_ == RejoinState::trusted; }
 
   LocalEvidence get_evidence(HistoryEvidence history) const;
 
-  // While the member is stopped: calls decide_start(), and takes the standing that follows from it.
-  StartDecision decide(const VoterSurvey& survey, HistoryEvidence history = {});
+  // While the member is stopped: calls decide_start(), and takes the state that follows from it.
+  StartDecision decide(const VoterReports& poll, HistoryEvidence history = {});
 
-  // The operator's declaration, once find_resume_objection() has found nothing.
+  // The operator's declaration, once find_resume_refusal() has found nothing.
   void declare_disk_current();
 
   // The replacement is committed and the disk has been emptied. The member starts as a learner,
@@ -74,7 +74,7 @@ class RejoinController {
 
  private:
   const std::string name_;
-  Standing standing_ = Standing::waiting;
+  RejoinState rejoin_state_ = RejoinState::waiting;
   DiskStatus disk_;
   uint64_t known_commit_index_ = 0;
   RaftPosition target_position_;  // What an assistant must reach.

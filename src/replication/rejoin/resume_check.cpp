@@ -2,8 +2,8 @@
 
 namespace weir::replication {
 
-std::string find_resume_objection(const LocalEvidence& local, const ResumeEvidence& evidence,
-                                  const VoterSurvey& survey) {
+std::string find_resume_refusal(const LocalEvidence& local, const ResumeEvidence& evidence,
+                                const VoterReports& poll) {
   if (local.is_joining) {
     return "its etcd member was being replaced, and has not caught up";
   }
@@ -35,10 +35,10 @@ std::string find_resume_objection(const LocalEvidence& local, const ResumeEviden
     return "its membership file is a copy, so the machine has been restored or moved";
   }
   // Each majority of current disks has every committed entry.
-  if (survey.reports.size() + 1 < survey.majority) {
+  if (poll.reports.size() + 1 < poll.majority) {
     return "";
   }
-  if (lacks_committed_entry(local.report, survey)) {
+  if (lacks_committed_entry(local.report, poll)) {
     return "no voter that answers has all committed log entries, so one of their disks is an old "
            "image";
   }

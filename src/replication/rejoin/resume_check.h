@@ -23,7 +23,7 @@ struct ResumeEvidence {
 
 // Returns why the declaration is refused, or an empty string. `local.history.rollback_evidence`
 // is for the voters that have reported, whether or not all have.
-std::string find_resume_objection(const LocalEvidence& local, const ResumeEvidence& evidence,
-                                  const VoterSurvey& survey);
+std::string find_resume_refusal(const LocalEvidence& local, const ResumeEvidence& evidence,
+                                const VoterReports& poll);
 
 }  // namespace weir::replication

@@ -8,7 +8,8 @@ namespace weir::replication {
 namespace {
 
 bool may_run(const VoterReport& report) {
-  return report.standing == Standing::assisting || report.standing == Standing::trusted;
+  return report.rejoin_state == RejoinState::assisting ||
+         report.rejoin_state == RejoinState::trusted;
 }
 
 // The order in which voters take the slots of rule 4. A later position goes first, because that
@@ -18,22 +19,22 @@ bool precedes(const VoterReport& left, const VoterReport& right) {
          std::tie(right.failed_assist_count, left.position, right.name);
 }
 
-bool can_assist(const VoterReport& self, const VoterSurvey& survey, RaftPosition latest) {
+bool can_assist(const VoterReport& self, const VoterReports& poll, RaftPosition latest) {
   size_t lagging_count = 1;  // This voter, and those that may run or have precedence over it.
-  for (const VoterReport& report : survey.reports) {
+  for (const VoterReport& report : poll.reports) {
     const bool has_precedence = report.has_log && precedes(report, self);
     if (report.position < latest &&
-        (may_run(report) || report.standing == Standing::claiming || has_precedence)) {
+        (may_run(report) || report.rejoin_state == RejoinState::claiming || has_precedence)) {
       ++lagging_count;
     }
   }
-  return self.has_log && lagging_count < survey.majority;
+  return self.has_log && lagging_count < poll.majority;
 }
 
-std::string describe_silent_voters(const VoterReport& self, const VoterSurvey& survey) {
+std::string describe_silent_voters(const VoterReport& self, const VoterReports& poll) {
   const std::string cause =
       fmt::format("waiting for {}: with no quorum, every voter must report its log position",
-                  fmt::join(survey.silent_voter_names, ", "));
+                  fmt::join(poll.silent_voter_names, ", "));
   if (self.position.index == 0) {
     return cause + ". If that cannot happen, see `weir-server recover`";
   }
@@ -45,25 +46,25 @@ std::string describe_silent_voters(const VoterReport& self, const VoterSurvey& s
 }
 
 // Rules 2 and 4. Every voter has reported.
-StartDecision decide_with_all_reports(const LocalEvidence& local, const VoterSurvey& survey,
+StartDecision decide_with_all_reports(const LocalEvidence& local, const VoterReports& poll,
                                       bool is_most_advanced) {
-  const RaftPosition latest = find_latest_position(local.report, survey);
-  if (latest.index == 0 && !survey.reports.empty() && !local.history.founding_objection.empty()) {
-    return {StartAction::wait, local.history.founding_objection};
+  const RaftPosition latest = find_latest_position(local.report, poll);
+  if (latest.index == 0 && !poll.reports.empty() && !local.history.founding_refusal.empty()) {
+    return {StartAction::wait, local.history.founding_refusal};
   }
   // A member that ran on an old log would raise its Raft term above that of the newest disks.
   if (!local.history.rollback_evidence.empty()) {
     return {StartAction::wait, local.history.rollback_evidence};
   }
-  if (lacks_committed_entry(local.report, survey)) {
+  if (lacks_committed_entry(local.report, poll)) {
     return {StartAction::wait,
             "no voter has all committed log entries. Stop a voter and restore its newest data "
             "directory, or see `weir-server recover`"};
   }
-  if (!is_most_advanced && !can_assist(local.report, survey, latest)) {
+  if (!is_most_advanced && !can_assist(local.report, poll, latest)) {
     return {StartAction::wait, "waiting for voters with later log positions to form a quorum"};
   }
-  if (local.report.standing != Standing::claiming) {
+  if (local.report.rejoin_state != RejoinState::claiming) {
     return {StartAction::claim};
   }
   if (is_most_advanced) {
@@ -74,15 +75,15 @@ StartDecision decide_with_all_reports(const LocalEvidence& local, const VoterSur
 
 }  // namespace
 
-StartDecision decide_start(const LocalEvidence& local, const VoterSurvey& survey) {
-  if (local.report.standing == Standing::trusted) {
+StartDecision decide_start(const LocalEvidence& local, const VoterReports& poll) {
+  if (local.report.rejoin_state == RejoinState::trusted) {
     return {StartAction::start_trusted, "its disk is current"};
   }
   const HistoryEvidence& history = local.history;
   if (!history.later_recovery.empty()) {
     return {StartAction::wait, history.later_recovery};
   }
-  const bool has_other_quorum = std::ranges::any_of(survey.reports, &VoterReport::has_quorum);
+  const bool has_other_quorum = std::ranges::any_of(poll.reports, &VoterReport::has_quorum);
   // The later history lists this voter, and the position of its log would block the others.
   if (history.has_log_of_earlier_history && !has_other_quorum) {
     return {StartAction::archive_log};
@@ -90,9 +91,9 @@ StartDecision decide_start(const LocalEvidence& local, const VoterSurvey& survey
   if (history.has_marker_of_earlier_history && !local.report.has_log) {
     return {StartAction::discard_marker};
   }
-  const bool have_all_reported = survey.silent_voter_names.empty();
+  const bool have_all_reported = poll.silent_voter_names.empty();
   const bool is_most_advanced = have_all_reported && !local.is_joining &&
-                                local.report.position == find_latest_position(local.report, survey);
+                                local.report.position == find_latest_position(local.report, poll);
   const bool is_log_suspect =
       local.is_disk_suspect || history.has_log_of_earlier_history || history.is_log_history_unknown;
   if (has_other_quorum && (is_log_suspect || !is_most_advanced)) {
@@ -100,25 +101,25 @@ StartDecision decide_start(const LocalEvidence& local, const VoterSurvey& survey
             "this voter's log may be incomplete, and the other voters have a quorum"};
   }
   if (!have_all_reported) {
-    return {StartAction::wait, describe_silent_voters(local.report, survey)};
+    return {StartAction::wait, describe_silent_voters(local.report, poll)};
   }
-  return decide_with_all_reports(local, survey, is_most_advanced);
+  return decide_with_all_reports(local, poll, is_most_advanced);
 }
 
-RaftPosition find_latest_position(const VoterReport& own_report, const VoterSurvey& survey) {
+RaftPosition find_latest_position(const VoterReport& own_report, const VoterReports& poll) {
   RaftPosition latest = own_report.position;
-  for (const VoterReport& report : survey.reports) {
+  for (const VoterReport& report : poll.reports) {
     latest = std::max(latest, report.position);
   }
   return latest;
 }
 
-bool lacks_committed_entry(const VoterReport& own_report, const VoterSurvey& survey) {
-  const uint64_t latest_index = find_latest_position(own_report, survey).index;
+bool lacks_committed_entry(const VoterReport& own_report, const VoterReports& poll) {
+  const uint64_t latest_index = find_latest_position(own_report, poll).index;
   const auto is_past_latest = [&](const VoterReport& report) {
     return report.known_commit_index > latest_index;
   };
-  return is_past_latest(own_report) || std::ranges::any_of(survey.reports, is_past_latest);
+  return is_past_latest(own_report) || std::ranges::any_of(poll.reports, is_past_latest);
 }
 
 }  // namespace weir::replication

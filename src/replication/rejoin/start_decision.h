@@ -24,8 +24,8 @@
 // helped to commit. Under rule 4 the member may have forgotten entries, but every quorum includes a
 // voter at the latest position, and that voter elects no leader that is behind it.
 //
-// A survey is not atomic, so a voter that starts by rule 2 or 4 may be behind by then, and rule 4
-// must count it. It therefore publishes `claiming` before the survey on which it starts; of two
+// A poll is not atomic, so a voter that starts by rule 2 or 4 may be behind by then, and rule 4
+// must count it. It therefore publishes `claiming` before the poll on which it starts; of two
 // claimants, the later sees the earlier.
 // An assistant counts against the limit until it has caught up, and gets no marker before then.
 //
@@ -50,8 +50,8 @@ struct RaftPosition {
   static auto get_fields(auto& self) { return std::tie(self.term, self.index); }
 };
 
-enum class Standing : uint8_t {
-  waiting = 0,    // Stopped, and will not start without publishing another standing.
+enum class RejoinState : uint8_t {
+  waiting = 0,    // Stopped, and will not start without publishing another state.
   claiming = 1,   // Stopped, and about to start by rule 2 or 4.
   assisting = 2,  // Started by rule 3 or 4, and has not caught up.
   trusted = 3,    // Has every entry that it ever acknowledged, as far as that was committed.
@@ -59,7 +59,7 @@ enum class Standing : uint8_t {
 
 struct VoterReport {
   std::string name;
-  Standing standing = Standing::waiting;
+  RejoinState rejoin_state = RejoinState::waiting;
   RaftPosition position;
   bool has_log = false;
   // A lower bound of the cluster's commit index, which may outlive the log that it came from.
@@ -68,13 +68,13 @@ struct VoterReport {
   uint64_t failed_assist_count = 0;
 
   static auto get_fields(auto& self) {
-    return std::tie(self.name, self.standing, self.position, self.has_log, self.known_commit_index,
-                    self.has_quorum, self.failed_assist_count);
+    return std::tie(self.name, self.rejoin_state, self.position, self.has_log,
+                    self.known_commit_index, self.has_quorum, self.failed_assist_count);
   }
 };
 
 // The other voters' reports, each made after the previous decision.
-struct VoterSurvey {
+struct VoterReports {
   std::vector<VoterReport> reports;
   std::vector<std::string> silent_voter_names;
   size_t majority = 0;  // Not more than etcd's quorum size.
@@ -91,7 +91,7 @@ struct HistoryEvidence {
   // Unless empty: how this voter, which has no log, knows that the cluster has been replaced.
   std::string later_recovery;
   // Unless empty: why this voter, whose log and state are empty, must not found a cluster.
-  std::string founding_objection;
+  std::string founding_refusal;
   // Unless empty: how it is known that every voter's log lacks a published entry.
   std::string rollback_evidence;
 };
@@ -108,7 +108,7 @@ enum class StartAction : uint8_t {
   wait,
   archive_log,     // Rename the etcd directory, and begin again.
   discard_marker,  // Delete the marker, and begin again.
-  claim,           // Publish Standing::claiming, and survey again.
+  claim,           // Publish RejoinState::claiming, and poll again.
   start_trusted,
   start_assisting,
   request_replacement,
@@ -120,12 +120,12 @@ struct StartDecision {
   RaftPosition target_position;  // What an assistant must reach.
 };
 
-// `survey` is not read if the voter is trusted.
-StartDecision decide_start(const LocalEvidence& local, const VoterSurvey& survey);
+// `poll` is not read if the voter is trusted.
+StartDecision decide_start(const LocalEvidence& local, const VoterReports& poll);
 
-// The latest position in `own_report` and `survey`, and whether that is before an index which one
+// The latest position in `own_report` and `poll`, and whether that is before an index which one
 // of them knows to be committed.
-RaftPosition find_latest_position(const VoterReport& own_report, const VoterSurvey& survey);
-bool lacks_committed_entry(const VoterReport& own_report, const VoterSurvey& survey);
+RaftPosition find_latest_position(const VoterReport& own_report, const VoterReports& poll);
+bool lacks_committed_entry(const VoterReport& own_report, const VoterReports& poll);
 
 }  // namespace weir::replication

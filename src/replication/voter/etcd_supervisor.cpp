@@ -28,22 +28,22 @@ constexpr std::chrono::minutes kRecordRetryInterval{1};
 constexpr int kElectionTimeoutsPerPause = 3;
 
 // What follows once this voter is trusted.
-std::string describe_next_step(const VoterSurvey& survey) {
-  std::vector<std::string> untrusted_names = survey.silent_voter_names;
+std::string describe_next_step(const VoterReports& poll) {
+  std::vector<std::string> untrusted_names = poll.silent_voter_names;
   size_t trusted_count = 1;
-  for (const VoterReport& report : survey.reports) {
-    if (report.standing == Standing::trusted) {
+  for (const VoterReport& report : poll.reports) {
+    if (report.rejoin_state == RejoinState::trusted) {
       ++trusted_count;
     } else {
       untrusted_names.push_back(report.name);
     }
   }
-  if (trusted_count >= survey.majority) {
+  if (trusted_count >= poll.majority) {
     return "A majority of the voters now runs.";
   }
   std::ranges::sort(untrusted_names);
   return fmt::format("For a majority, run `weir-server resume` on {} more of these voters: {}.",
-                     survey.majority - trusted_count, fmt::join(untrusted_names, ", "));
+                     poll.majority - trusted_count, fmt::join(untrusted_names, ", "));
 }
 
 }  // namespace
@@ -122,32 +122,32 @@ uint64_t EtcdSupervisor::get_log_cluster_id(uint64_t recovery_number) const {
 std::string EtcdSupervisor::resume_member() {
   const std::string& name = options_.self.name;
   const OwnLog log = inspect_own_log();
-  const ClusterSurvey survey = evidence_collector_.survey_voters({});
+  const ClusterReports poll = evidence_collector_.poll_voters({});
   history_fence_.inspect_announced_membership();
   history_fence_.check_not_superseded();
-  if (std::ranges::any_of(survey.voters.reports, &VoterReport::has_quorum)) {
+  if (std::ranges::any_of(poll.voters.reports, &VoterReport::has_quorum)) {
     return fmt::format("The cluster has a quorum, so voter {} needs no declaration.", name);
   }
-  if (log.report.standing != Standing::trusted) {
-    auto [history, evidence] = evidence_collector_.collect_resume_evidence(survey, log);
+  if (log.report.rejoin_state != RejoinState::trusted) {
+    auto [history, evidence] = evidence_collector_.collect_resume_evidence(poll, log);
     const std::scoped_lock lock(mutex_);
     if (!wal_reader_ || controller_.get_report().position < log.report.position) {
       throw Error(ErrorCode::unavailable, "the log of voter {} has changed during the check", name);
     }
-    const std::string objection = find_resume_objection(
-        controller_.get_evidence(std::move(history)), evidence, survey.voters);
-    if (!objection.empty()) {
+    const std::string refusal =
+        find_resume_refusal(controller_.get_evidence(std::move(history)), evidence, poll.voters);
+    if (!refusal.empty()) {
       throw Error(
           ErrorCode::conflict,
           "voter {} cannot resume: {}. Start the other voters, or see `weir-server recover`", name,
-          objection);
+          refusal);
     }
     spdlog::warn("the operator has declared that this voter's disk is no old image");
     controller_.declare_disk_current();
     observe_member();
   }
   return fmt::format("Voter {} is trusted until its next reboot. {}", name,
-                     describe_next_step(survey.voters));
+                     describe_next_step(poll.voters));
 }
 
 std::string EtcdSupervisor::get_problem() const {
@@ -227,20 +227,20 @@ std::optional<EtcdBootstrap> EtcdSupervisor::try_rejoin(const std::stop_token& s
   // A member that cannot run must not be replaced: its successor would fail in the same way.
   check_etcd_ports(options_);
   const OwnLog log = inspect_own_log();
-  ClusterSurvey survey;
+  ClusterReports poll;
   HistoryEvidence history;
-  if (log.report.standing != Standing::trusted) {
-    survey = evidence_collector_.survey_voters(stop_token);
-    history = evidence_collector_.collect_start_evidence(survey, log, stop_token);
+  if (log.report.rejoin_state != RejoinState::trusted) {
+    poll = evidence_collector_.poll_voters(stop_token);
+    history = evidence_collector_.collect_start_evidence(poll, log, stop_token);
   }
   if (history.has_log_of_earlier_history) {
-    history_fence_.inspect_membership(survey.membership, "the membership of the other voters");
+    history_fence_.inspect_membership(poll.membership, "the membership of the other voters");
     history_fence_.check_not_superseded();
   }
   std::unique_lock lock(mutex_);
   check_no_files_were_copied(wal_reader_->refresh());
   observe_member();
-  const StartDecision decision = controller_.decide(survey.voters, std::move(history));
+  const StartDecision decision = controller_.decide(poll.voters, std::move(history));
   const bool has_log = controller_.get_report().has_log;
   lock.unlock();
 
@@ -251,14 +251,14 @@ std::optional<EtcdBootstrap> EtcdSupervisor::try_rejoin(const std::stop_token& s
     case StartAction::claim:
       return std::nullopt;
     case StartAction::archive_log:
-      archive_log(survey.membership);
+      archive_log(poll.membership);
     case StartAction::discard_marker:
       lock.lock();
       marker_file_.remove();
       controller_.begin(wal_reader_->refresh(), std::nullopt, /*has_applied_entries=*/true);
       return std::nullopt;
     case StartAction::request_replacement: {
-      EtcdBootstrap bootstrap = replace_member(survey, stop_token);
+      EtcdBootstrap bootstrap = replace_member(poll, stop_token);
       spdlog::info("joining etcd as a new member: {}", decision.reason);
       return bootstrap;
     }
@@ -266,12 +266,12 @@ std::optional<EtcdBootstrap> EtcdSupervisor::try_rejoin(const std::stop_token& s
     case StartAction::start_assisting:
       break;
   }
-  if (log.report.standing == Standing::trusted) {
+  if (log.report.rejoin_state == RejoinState::trusted) {
     return EtcdBootstrap{};
   }
   spdlog::info("starting the etcd member: {}", decision.reason);
   EtcdBootstrap bootstrap{.is_new_cluster = !has_log};
-  for (const Member& voter : list_voters_except(survey.membership, options_.self)) {
+  for (const Member& voter : list_voters_except(poll.membership, options_.self)) {
     bootstrap.other_peer_urls.push_back(voter.etcd_peer_url);
   }
   // With the ids of an earlier cluster from this address, the member could vote in that one.
@@ -292,11 +292,11 @@ void EtcdSupervisor::archive_log(const Membership& membership) {
               quote_text(get_etcd_directory(options_).string()));
 }
 
-EtcdBootstrap EtcdSupervisor::replace_member(const ClusterSurvey& survey,
+EtcdBootstrap EtcdSupervisor::replace_member(const ClusterReports& poll,
                                              const std::stop_token& stop_token) {
   const std::string& contact_name =
-      std::ranges::find_if(survey.voters.reports, &VoterReport::has_quorum)->name;
-  const Member* contact_voter = survey.membership.find_member(contact_name);
+      std::ranges::find_if(poll.voters.reports, &VoterReport::has_quorum)->name;
+  const Member* contact_voter = poll.membership.find_member(contact_name);
   if (contact_voter == nullptr) {
     throw Error(ErrorCode::unavailable, "voter {} has just left the cluster", contact_name);
   }
@@ -315,7 +315,7 @@ EtcdBootstrap EtcdSupervisor::replace_member(const ClusterSurvey& survey,
   create_directories_durably(directory);
   std::filesystem::permissions(directory, std::filesystem::perms::owner_all);
   write_file_atomically(get_joining_flag_path(directory), "");
-  history_fence_.record_join(survey.membership);
+  history_fence_.record_join(poll.membership);
   controller_.complete_replacement();
   return bootstrap;
 }

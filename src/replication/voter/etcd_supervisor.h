@@ -80,7 +80,7 @@ class EtcdSupervisor {
   void check_no_files_were_copied(const DiskStatus& disk) const;
   OwnLog inspect_own_log();
   [[noreturn]] void archive_log(const Membership& membership);
-  EtcdBootstrap replace_member(const ClusterSurvey& survey, const std::stop_token& stop_token);
+  EtcdBootstrap replace_member(const ClusterReports& poll, const std::stop_token& stop_token);
   // Returns when the member has ended.
   void run_member(const EtcdBootstrap& bootstrap, const std::stop_token& stop_token);
   void record_membership();

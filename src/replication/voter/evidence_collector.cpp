@@ -17,16 +17,16 @@ constexpr std::chrono::seconds kCallTimeout{2};
 // A joining or leaving voter has a vote only in a configuration that includes it. This voter counts
 // itself, or else a second voter that stops just after etcd has promoted it could never start
 // again. Likewise the first voter counts the second once that has a position, as no learner has.
-size_t count_voting_members(const ClusterSurvey& survey, const std::string& own_name) {
+size_t count_voting_members(const ClusterReports& poll, const std::string& own_name) {
   const size_t count =
-      std::ranges::count_if(survey.membership.list_voters(), [&](const Member& voter) {
+      std::ranges::count_if(poll.membership.list_voters(), [&](const Member& voter) {
         return voter.phase == MemberPhase::active || voter.name == own_name;
       });
   const auto is_promoted = [&](const VoterReport& report) {
-    const Member* voter = survey.membership.find_member(report.name);
+    const Member* voter = poll.membership.find_member(report.name);
     return voter != nullptr && voter->phase == MemberPhase::joining && report.position.index > 0;
   };
-  return count == 1 && std::ranges::any_of(survey.voters.reports, is_promoted) ? 2 : count;
+  return count == 1 && std::ranges::any_of(poll.voters.reports, is_promoted) ? 2 : count;
 }
 
 // Returns an empty response if the voter's release lacks the call.
@@ -54,62 +54,62 @@ EvidenceCollector::EvidenceCollector(const ReplicaOptions& options,
       position_file_(position_file),
       history_fence_(fence) {}
 
-ClusterSurvey EvidenceCollector::survey_voters(const std::stop_token& stop_token) {
+ClusterReports EvidenceCollector::poll_voters(const std::stop_token& stop_token) {
   if (list_voters_except(peers_.get_membership(), options_.self).empty()) {
     ask_possible_voters(options_, *applied_state_.get(), peers_, stop_token);
   }
   const std::vector<Member> voters = list_voters_except(peers_.get_membership(), options_.self);
-  ClusterSurvey survey;
+  ClusterReports poll;
   for (const std::optional<VoterStatus>& status : peers_.read_statuses(voters, stop_token)) {
     if (status) {
-      survey.voters.reports.push_back(status->report);
+      poll.voters.reports.push_back(status->report);
       peers_.learn_membership(status->membership);
     }
   }
-  survey.membership = peers_.get_membership();
-  if (survey.membership.find_member(options_.self.name) == nullptr) {
+  poll.membership = peers_.get_membership();
+  if (poll.membership.find_member(options_.self.name) == nullptr) {
     throw Error(ErrorCode::not_found, "the cluster has no voter {}; see `weir admin member add`",
                 options_.self.name);
   }
-  for (const Member& voter : list_voters_except(survey.membership, options_.self)) {
-    if (std::ranges::count(survey.voters.reports, voter.name, &VoterReport::name) == 0) {
-      survey.voters.silent_voter_names.push_back(voter.name);
+  for (const Member& voter : list_voters_except(poll.membership, options_.self)) {
+    if (std::ranges::count(poll.voters.reports, voter.name, &VoterReport::name) == 0) {
+      poll.voters.silent_voter_names.push_back(voter.name);
     }
   }
-  survey.voters.majority = get_majority(count_voting_members(survey, options_.self.name));
-  return survey;
+  poll.voters.majority = get_majority(count_voting_members(poll, options_.self.name));
+  return poll;
 }
 
-HistoryEvidence EvidenceCollector::collect_start_evidence(const ClusterSurvey& survey,
+HistoryEvidence EvidenceCollector::collect_start_evidence(const ClusterReports& poll,
                                                           const OwnLog& log,
                                                           const std::stop_token& stop_token) {
-  HistoryEvidence evidence = compare_histories(survey, log, stop_token);
-  if (evidence.has_log_of_earlier_history || !survey.voters.silent_voter_names.empty() ||
-      std::ranges::any_of(survey.voters.reports, &VoterReport::has_quorum)) {
+  HistoryEvidence evidence = compare_histories(poll, log, stop_token);
+  if (evidence.has_log_of_earlier_history || !poll.voters.silent_voter_names.empty() ||
+      std::ranges::any_of(poll.voters.reports, &VoterReport::has_quorum)) {
     return evidence;
   }
   const StatePtr state = applied_state_.get();
   if (state->get_position().sequence == 0) {
-    evidence.founding_objection = find_founding_objection(options_);
+    evidence.founding_refusal = find_founding_refusal(options_);
   }
-  copy_recorded_positions(survey.membership, stop_token);
+  copy_recorded_positions(poll.membership, stop_token);
   const Sequence recorded = position_file_.get_recorded_position(get_history_id(*state)).sequence;
-  if (is_absent_from_all_logs(recorded, survey, stop_token)) {
+  if (is_absent_from_all_logs(recorded, poll, stop_token)) {
     evidence.rollback_evidence = position_file_.describe_rollback();
   }
   return evidence;
 }
 
 std::pair<HistoryEvidence, ResumeEvidence> EvidenceCollector::collect_resume_evidence(
-    const ClusterSurvey& survey, const OwnLog& log) {
-  HistoryEvidence history = compare_histories(survey, log, {});
+    const ClusterReports& poll, const OwnLog& log) {
+  HistoryEvidence history = compare_histories(poll, log, {});
   const ReplayedLog replayed = replay_own_log();
   const HistoryId history_id = get_history_id(replayed.state);
   const Membership membership = get_membership(replayed.state);
   const std::optional<MembershipRecord> record = MembershipFile(options_).read();
   ResumeEvidence evidence{.has_record_of_later_history = position_file_.has_later_history(),
                           .is_membership_file_copy = record && record->is_copy,
-                          .later_edge_name = find_later_edge(survey.membership, replayed.state)};
+                          .later_edge_name = find_later_edge(poll.membership, replayed.state)};
   // Past a gap the log's end is unknown. The voter gets a snapshot of the state from another.
   if (!replayed.result.has_gap) {
     evidence.lacks_applied_entry = replayed.result.raft_term == 0;
@@ -118,7 +118,7 @@ std::pair<HistoryEvidence, ResumeEvidence> EvidenceCollector::collect_resume_evi
         (record && record->membership.version > membership.version);
   }
 
-  const std::vector<Member>& members = survey.membership.members;
+  const std::vector<Member>& members = poll.membership.members;
   std::vector<Sequence> sequences(members.size());
   run_on_threads(members.size(), members.size(), [&](size_t index) {
     sequences[index] = peers_
@@ -128,7 +128,7 @@ std::pair<HistoryEvidence, ResumeEvidence> EvidenceCollector::collect_resume_evi
                            .sequence;
   });
   const auto latest = std::ranges::max_element(sequences);
-  if (is_absent_from_all_logs(*latest, survey, {})) {
+  if (is_absent_from_all_logs(*latest, poll, {})) {
     history.rollback_evidence = fmt::format(
         "node {} has served log entry {}, which no voter that answers has, so one of their disks "
         "is an old image",
@@ -177,9 +177,9 @@ EvidenceCollector::ReplayedLog EvidenceCollector::replay_own_log() {
   return *replayed_log_;
 }
 
-HistoryEvidence EvidenceCollector::compare_histories(const ClusterSurvey& survey, const OwnLog& log,
+HistoryEvidence EvidenceCollector::compare_histories(const ClusterReports& poll, const OwnLog& log,
                                                      const std::stop_token& stop_token) {
-  const uint64_t recovery_number = count_recoveries(survey.membership);
+  const uint64_t recovery_number = count_recoveries(poll.membership);
   const bool has_stored_membership = get_membership(*applied_state_.get()).version > 0;
   // The data directory may be an image that is older than the marker, so it does not show the
   // marker's history.
@@ -189,8 +189,8 @@ HistoryEvidence EvidenceCollector::compare_histories(const ClusterSurvey& survey
                                   *log.marker_recovery_number < recovery_number;
   return {
       .has_log_of_earlier_history =
-          history_fence_.has_log_of_earlier_history(survey.membership) ||
-          (!has_stored_membership && has_log_of_other_cluster(survey, log.cluster_id, stop_token)),
+          history_fence_.has_log_of_earlier_history(poll.membership) ||
+          (!has_stored_membership && has_log_of_other_cluster(poll, log.cluster_id, stop_token)),
       .has_marker_of_earlier_history = has_earlier_marker,
       .is_log_history_unknown = !has_stored_membership && recovery_number > 0,
       .later_recovery = history_fence_.find_later_recovery(recovery_number)};
@@ -199,16 +199,16 @@ HistoryEvidence EvidenceCollector::compare_histories(const ClusterSurvey& survey
 // A state without a membership does not show the log's history, but a voter of the recovered
 // cluster then has a log of another etcd cluster. Throws unless each voter that has reported
 // answers.
-bool EvidenceCollector::has_log_of_other_cluster(const ClusterSurvey& survey,
+bool EvidenceCollector::has_log_of_other_cluster(const ClusterReports& poll,
                                                  uint64_t own_cluster_id,
                                                  const std::stop_token& stop_token) {
-  const ReadLogClusterIdCall call{count_recoveries(survey.membership)};
+  const ReadLogClusterIdCall call{count_recoveries(poll.membership)};
   if (own_cluster_id == 0 || history_fence_.read_log_recovery_number() >= call.recovery_number ||
-      !has_same_addresses(*survey.membership.find_member(options_.self.name), options_.self)) {
+      !has_same_addresses(*poll.membership.find_member(options_.self.name), options_.self)) {
     return false;
   }
-  return std::ranges::any_of(survey.voters.reports, [&](const VoterReport& report) {
-    const Member* voter = survey.membership.find_member(report.name);
+  return std::ranges::any_of(poll.voters.reports, [&](const VoterReport& report) {
+    const Member* voter = poll.membership.find_member(report.name);
     const uint64_t other_id =
         voter == nullptr ? 0 : call_if_supported(peers_, *voter, call, stop_token);
     return other_id != 0 && other_id != own_cluster_id;
@@ -230,7 +230,7 @@ void EvidenceCollector::copy_recorded_positions(const Membership& membership,
   }
 }
 
-bool EvidenceCollector::is_absent_from_all_logs(Sequence sequence, const ClusterSurvey& survey,
+bool EvidenceCollector::is_absent_from_all_logs(Sequence sequence, const ClusterReports& poll,
                                                 const std::stop_token& stop_token) {
   const StatePtr state = applied_state_.get();
   const HistoryId history_id = get_history_id(*state);
@@ -238,8 +238,8 @@ bool EvidenceCollector::is_absent_from_all_logs(Sequence sequence, const Cluster
       sequence <= read_log_end(history_id).value_or(sequence)) {
     return false;
   }
-  return std::ranges::all_of(survey.voters.reports, [&](const VoterReport& report) {
-    const Member* voter = survey.membership.find_member(report.name);
+  return std::ranges::all_of(poll.voters.reports, [&](const VoterReport& report) {
+    const Member* voter = poll.membership.find_member(report.name);
     if (voter == nullptr || !report.has_log) {
       return true;
     }

@@ -1,4 +1,4 @@
-// Does the I/O for the evidence of decide_start() and find_resume_objection(). It decides nothing.
+// Does the I/O for the evidence of decide_start() and find_resume_refusal(). It decides nothing.
 
 #pragma once
 
@@ -9,9 +9,9 @@
 
 namespace weir::replication {
 
-struct ClusterSurvey {
+struct ClusterReports {
   Membership membership;  // The newest that a voter knows. It lists this voter.
-  VoterSurvey voters;
+  VoterReports voters;
 };
 
 // What the supervisor knows of the own etcd member's log.
@@ -29,15 +29,15 @@ class EvidenceCollector {
                     VoterClient& peers, PositionFile& position_file, const HistoryFence& fence);
 
   // Throws if the other voters are unknown (ask_possible_voters()), or do not list this one.
-  ClusterSurvey survey_voters(const std::stop_token& stop_token);
+  ClusterReports poll_voters(const std::stop_token& stop_token);
 
   // If all voters have reported and none has a quorum, it also copies their recorded positions to
   // the position file, and throws unless each answers.
-  HistoryEvidence collect_start_evidence(const ClusterSurvey& survey, const OwnLog& log,
+  HistoryEvidence collect_start_evidence(const ClusterReports& poll, const OwnLog& log,
                                          const std::stop_token& stop_token);
 
   // Also compares the logs with the positions and histories of the edges.
-  std::pair<HistoryEvidence, ResumeEvidence> collect_resume_evidence(const ClusterSurvey& survey,
+  std::pair<HistoryEvidence, ResumeEvidence> collect_resume_evidence(const ClusterReports& poll,
                                                                      const OwnLog& log);
 
   // The sequence of the last entry in the own member's log, committed or not. Returns nullopt if it
@@ -52,15 +52,15 @@ class EvidenceCollector {
   };
 
   ReplayedLog replay_own_log();
-  HistoryEvidence compare_histories(const ClusterSurvey& survey, const OwnLog& log,
+  HistoryEvidence compare_histories(const ClusterReports& poll, const OwnLog& log,
                                     const std::stop_token& stop_token);
-  bool has_log_of_other_cluster(const ClusterSurvey& survey, uint64_t own_cluster_id,
+  bool has_log_of_other_cluster(const ClusterReports& poll, uint64_t own_cluster_id,
                                 const std::stop_token& stop_token);
   // Returns the name of an edge that is in a later history than `state`, or an empty string.
   std::string find_later_edge(const Membership& membership, const State& state);
   void copy_recorded_positions(const Membership& membership, const std::stop_token& stop_token);
   // Whether the log of each voter that has reported is known to end before `sequence`.
-  bool is_absent_from_all_logs(Sequence sequence, const ClusterSurvey& survey,
+  bool is_absent_from_all_logs(Sequence sequence, const ClusterReports& poll,
                                const std::stop_token& stop_token);
 
   const ReplicaOptions& options_;

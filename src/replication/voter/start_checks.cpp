@@ -89,7 +89,7 @@ void check_recovery_is_recorded(const ReplicaOptions& options,
   }
 }
 
-std::string find_founding_objection(const ReplicaOptions& options) {
+std::string find_founding_refusal(const ReplicaOptions& options) {
   try {
     const std::optional<MembershipRecord> record = MembershipFile(options).read_if_current();
     if (!record || list_voters_except(record->membership, options.self).empty()) {

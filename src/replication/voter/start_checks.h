@@ -26,7 +26,7 @@ void ask_possible_voters(const ReplicaOptions& options, const State& state, Vote
 
 // Returns a message for the operator if the membership file is damaged or shows a cluster of
 // several voters, which a new one must not replace unnoticed. Otherwise the result is empty.
-std::string find_founding_objection(const ReplicaOptions& options);
+std::string find_founding_refusal(const ReplicaOptions& options);
 
 // Renames the etcd directory, if there is one, to etcd.before-recovery, in place of an earlier one.
 // The caller holds the directory's lock.

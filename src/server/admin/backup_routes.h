@@ -4,7 +4,7 @@
 #include "server/durability/segment_replicator.h"
 #include "server/http/admission.h"
 #include "server/http/router.h"
-#include "server/peer/write_forwarder.h"
+#include "server/peer/voter_forwarder.h"
 #include "server/repository/disk_space.h"
 #include "server/repository/registry.h"
 #include "server/tier/tier.h"
@@ -19,7 +19,7 @@ struct BackupRouteParts {
   const DiskSpace& disk;
   const SegmentReplicator& replicator;
   TierAccess* tier;  // Null without an object store.
-  WriteForwarder& forwarder;
+  VoterForwarder& forwarder;
   std::string sign_in_settings;  // SignInOptions::portable_text.
 };
 

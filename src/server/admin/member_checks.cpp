@@ -84,7 +84,7 @@ void check_not_in_other_cluster(const MemberRouteParts& parts, const Member& nod
   const auto is_waiting = [&] {
     const replication::VoterReport report = read_voter_report(parts, node);
     has_etcd_log = report.has_log;
-    return report.standing == replication::Standing::waiting;
+    return report.rejoin_state == replication::RejoinState::waiting;
   };
   const auto is_unavailable = [](const Error& error) {
     return error.get_code() == ErrorCode::unavailable;

@@ -2,7 +2,7 @@
 
 #include "replication/replica.h"
 #include "server/http/router.h"
-#include "server/peer/write_forwarder.h"
+#include "server/peer/voter_forwarder.h"
 #include "server/push/push_service.h"
 #include "server/repository/registry.h"
 
@@ -13,7 +13,7 @@ struct RefRouteParts {
   replication::Replica& replica;
   RepositoryRegistry& repositories;
   PushService& pushes;
-  WriteForwarder& forwarder;
+  VoterForwarder& forwarder;
 };
 
 // Adds the routes for protected refs, the audit log of ref updates, and restoring a ref from it.

@@ -122,7 +122,7 @@ class ResumableRelay {
 
 }  // namespace
 
-void relay_fetch(WriteForwarder& forwarder, net::Request& request, net::Response& response) {
+void relay_fetch(VoterForwarder& forwarder, net::Request& request, net::Response& response) {
   const Bytes body = request.read_body(kMaxRequestBytes);
   ResumableRelay relay(
       response, body.find("command=") != Bytes::npos || body.find(" side-band") != Bytes::npos);

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "server/peer/write_forwarder.h"
+#include "server/peer/voter_forwarder.h"
 
 namespace weir::server {
 
@@ -8,6 +8,6 @@ namespace weir::server {
 // fails, the request is repeated on another, and the relay continues where the client is. That
 // requires a response which begins with the bytes that the client has; otherwise it throws
 // unavailable.
-void relay_fetch(WriteForwarder& forwarder, net::Request& request, net::Response& response);
+void relay_fetch(VoterForwarder& forwarder, net::Request& request, net::Response& response);
 
 }  // namespace weir::server

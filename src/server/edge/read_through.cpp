@@ -82,10 +82,10 @@ ReadThrough::ReadThrough(RepositoryRegistry& repositories, EdgeCache& cache, Pee
           metrics.add_counter("weir_edge_read_through_requests_total",
                               "Reads that a voter answered while this edge was loading")) {}
 
-void ReadThrough::wrap_routes(std::span<Route> routes, WriteForwarder& forwarder) {
+void ReadThrough::wrap_routes(std::span<Route> routes, VoterForwarder& forwarder) {
   for (Route& route : routes) {
     if (reads_objects(route)) {
-      net::Handler forward = std::bind_front(&WriteForwarder::forward_to_voter, &forwarder);
+      net::Handler forward = std::bind_front(&VoterForwarder::forward_to_voter, &forwarder);
       if (route.pattern == kUploadPackPattern) {
         forward = std::bind_front(relay_fetch, std::ref(forwarder));
       } else if (SharedResponses::is_shareable(route.pattern)) {
@@ -102,7 +102,7 @@ void ReadThrough::wrap_routes(std::span<Route> routes, WriteForwarder& forwarder
   }
 }
 
-void ReadThrough::forward_shareable_read(WriteForwarder& forwarder, net::Request& request,
+void ReadThrough::forward_shareable_read(VoterForwarder& forwarder, net::Request& request,
                                          net::Response& response) {
   if (!peers_.is_remote()) {
     forwarder.forward_to_voter(request, response);

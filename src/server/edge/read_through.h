@@ -5,7 +5,7 @@
 #include "server/edge/shared_responses.h"
 #include "server/http/router.h"
 #include "server/metrics/metrics.h"
-#include "server/peer/write_forwarder.h"
+#include "server/peer/voter_forwarder.h"
 #include "server/repository/registry.h"
 
 namespace weir::server {
@@ -22,10 +22,10 @@ class ReadThrough {
 
   // Makes those of `routes` that read objects use `forwarder` while their repository is loading. A
   // request waits briefly for one that has only begun to load, since most are small.
-  void wrap_routes(std::span<Route> routes, WriteForwarder& forwarder);
+  void wrap_routes(std::span<Route> routes, VoterForwarder& forwarder);
 
  private:
-  void forward_shareable_read(WriteForwarder& forwarder, net::Request& request,
+  void forward_shareable_read(VoterForwarder& forwarder, net::Request& request,
                               net::Response& response);
   bool is_needed(const net::Request& request);
   Deadline get_wait_deadline(replication::RepositoryId id);

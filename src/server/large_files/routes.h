@@ -3,7 +3,7 @@
 #include "server/edge/edge_cache.h"
 #include "server/http/admission.h"
 #include "server/http/router.h"
-#include "server/peer/write_forwarder.h"
+#include "server/peer/voter_forwarder.h"
 #include "server/push/push_service.h"
 #include "server/repository/registry.h"
 #include "storage/ingest/ingest_options.h"
@@ -17,7 +17,7 @@ struct LargeFileRouteParts {
   EdgeCache* edge_cache;  // Null on a voter.
   PushService& pushes;
   const storage::IngestLimits& push_limits;
-  WriteForwarder& forwarder;
+  VoterForwarder& forwarder;
 };
 
 // Adds the endpoints of wire/large_files.h.

@@ -6,9 +6,9 @@ namespace weir::server {
 namespace {
 
 // Returns an empty handler for a route that is no read of stock Git.
-net::Handler make_forwarding_handler(const Route& route, WriteForwarder& forwarder) {
+net::Handler make_forwarding_handler(const Route& route, VoterForwarder& forwarder) {
   if (route.pattern.ends_with("/info/refs")) {
-    return std::bind_front(&WriteForwarder::forward_to_voter, &forwarder);
+    return std::bind_front(&VoterForwarder::forward_to_voter, &forwarder);
   }
   if (route.pattern.ends_with("/git-upload-pack")) {
     return std::bind_front(relay_fetch, std::ref(forwarder));
@@ -19,7 +19,7 @@ net::Handler make_forwarding_handler(const Route& route, WriteForwarder& forward
 }  // namespace
 
 void forward_reads_while_degraded(std::span<Route> routes, const replication::Replica& replica,
-                                  WriteForwarder& forwarder) {
+                                  VoterForwarder& forwarder) {
   for (Route& route : routes) {
     if (net::Handler forward = make_forwarding_handler(route, forwarder)) {
       route.handler = [&replica, forward = std::move(forward), local = std::move(route.handler)](

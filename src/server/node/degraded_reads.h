@@ -1,6 +1,6 @@
 #pragma once
 
-#include "server/peer/write_forwarder.h"
+#include "server/peer/voter_forwarder.h"
 
 namespace weir::server {
 
@@ -8,6 +8,6 @@ namespace weir::server {
 // its disk is degraded, this makes `routes` forward those of stock Git, which knows no other node.
 // The references must outlive the routes.
 void forward_reads_while_degraded(std::span<Route> routes, const replication::Replica& replica,
-                                  WriteForwarder& forwarder);
+                                  VoterForwarder& forwarder);
 
 }  // namespace weir::server

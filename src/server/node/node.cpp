@@ -136,7 +136,7 @@ Node::Node(NodeConfig config)
       dispatcher_(authorizer_
                       ? Authorizer(std::bind_front(&TokenAuthorizer::authorize, authorizer_.get()))
                       : authorize_everyone,
-                  peers_.is_edge() ? std::bind_front(&WriteForwarder::forward_to_voter, &forwarder_)
+                  peers_.is_edge() ? std::bind_front(&VoterForwarder::forward_to_voter, &forwarder_)
                                    : net::Handler(),
                   replica_, admission_, sites_, metrics_) {
   if (!peers_.is_edge()) {

@@ -15,7 +15,7 @@
 #include "server/maintenance/orphan_importer.h"
 #include "server/node/config.h"
 #include "server/node/request_dispatcher.h"
-#include "server/peer/write_forwarder.h"
+#include "server/peer/voter_forwarder.h"
 #include "server/preload/cache_seeder.h"
 #include "server/preload/preloader.h"
 #include "server/push/push_service.h"
@@ -78,7 +78,7 @@ class Node {
   SegmentRepair repair_;
   const std::unique_ptr<TierWorker> tier_worker_;  // Null without an object store.
   PushService pushes_;
-  WriteForwarder forwarder_;
+  VoterForwarder forwarder_;
   const ReadinessCheck readiness_;
 
   TailEvictor tail_evictor_;  // Used on an edge.

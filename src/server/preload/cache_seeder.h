@@ -2,7 +2,7 @@
 
 #include "server/durability/work_queue.h"
 #include "server/edge/edge_cache.h"
-#include "server/peer/write_forwarder.h"
+#include "server/peer/voter_forwarder.h"
 #include "server/repository/registry.h"
 
 namespace weir::server {

@@ -74,7 +74,7 @@ net::Headers make_identity_headers(const net::Headers& request_headers, uint64_t
 
 // A push with its own identity needs nothing from a voter before it is sent. If it is small, a
 // wrong guess costs little more than the round trip that a right one saves.
-WritableVoter choose_first_voter(WriteForwarder& forwarder, const ReplayableSource& body,
+WritableVoter choose_first_voter(VoterForwarder& forwarder, const ReplayableSource& body,
                                  const net::Request& request) {
   const auto size_bytes = parse_unsigned(request.headers.find("Content-Length").value_or(""));
   const bool may_guess = read_push_identity(request.headers).nonce != 0 && body.can_rewind() &&
@@ -84,7 +84,7 @@ WritableVoter choose_first_voter(WriteForwarder& forwarder, const ReplayableSour
 }
 
 // Sets `response.may_have_effect` while a voter may have a whole copy that it has not refused.
-void send_copies(WriteForwarder& forwarder, const PeerClient& peers, ReplayableSource& body,
+void send_copies(VoterForwarder& forwarder, const PeerClient& peers, ReplayableSource& body,
                  ReportRelay& relay, net::Request& request, net::Response& response) {
   WritableVoter voter = choose_first_voter(forwarder, body, request);
   net::Headers headers = make_identity_headers(request.headers, voter.last_id);
@@ -151,7 +151,7 @@ void send_copies(WriteForwarder& forwarder, const PeerClient& peers, ReplayableS
 
 }  // namespace
 
-void forward_push(WriteForwarder& forwarder, const PeerClient& peers, const DiskSpace& disk,
+void forward_push(VoterForwarder& forwarder, const PeerClient& peers, const DiskSpace& disk,
                   const Path& spool_directory, net::Request& request, net::Response& response) {
   ReplayableSource body(request.body, spool_directory, disk);
   ReportRelay relay(response);

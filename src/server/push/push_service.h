@@ -42,7 +42,7 @@ struct PushRequest {
 RefSnapshot read_refs_for_push(Repository& repository, const PushRequest& request,
                                PushOutcome& outcome);
 
-// For voters: wrap the route's handler with WriteForwarder. Thread-safe.
+// For voters: wrap the route's handler with VoterForwarder. Thread-safe.
 class PushService {
  public:
   // The references must outlive the service.

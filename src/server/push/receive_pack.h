@@ -6,7 +6,7 @@
 #include "server/http/router.h"
 #include "server/metrics/metrics.h"
 #include "server/peer/peer_client.h"
-#include "server/peer/write_forwarder.h"
+#include "server/peer/voter_forwarder.h"
 #include "server/push/push_service.h"
 #include "server/repository/disk_space.h"
 #include "server/repository/registry.h"
@@ -22,7 +22,7 @@ struct ReceivePackRouteParts {
   const DiskSpace& disk;
   const SegmentReplicator& replicator;
   PushService& pushes;
-  WriteForwarder& forwarder;
+  VoterForwarder& forwarder;
   Metrics& metrics;
   bool requires_tokens;
 };

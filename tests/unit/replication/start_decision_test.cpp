@@ -14,19 +14,19 @@ VoterReport make_report(std::string name, uint64_t last_index) {
 // Voter a has the latest log of three, and has published its claim.
 class StartDecisionTest : public testing::Test {
  protected:
-  StartDecisionTest() { local_.report.standing = Standing::claiming; }
+  StartDecisionTest() { local_.report.rejoin_state = RejoinState::claiming; }
 
-  StartDecision decide() const { return decide_start(local_, survey_); }
-  std::string find_objection(const ResumeEvidence& evidence = {}) const {
-    return find_resume_objection(local_, evidence, survey_);
+  StartDecision decide() const { return decide_start(local_, poll_); }
+  std::string find_refusal(const ResumeEvidence& evidence = {}) const {
+    return find_resume_refusal(local_, evidence, poll_);
   }
   void silence_last_voter() {
-    survey_.silent_voter_names.push_back(survey_.reports.back().name);
-    survey_.reports.pop_back();
+    poll_.silent_voter_names.push_back(poll_.reports.back().name);
+    poll_.reports.pop_back();
   }
 
   LocalEvidence local_{.report = make_report("a", 20)};
-  VoterSurvey survey_{.reports = {make_report("b", 10), make_report("c", 10)}, .majority = 2};
+  VoterReports poll_{.reports = {make_report("b", 10), make_report("c", 10)}, .majority = 2};
 };
 
 TEST_F(StartDecisionTest, NamesResumeAndItsConditionWhileAVoterIsSilent) {
@@ -42,7 +42,7 @@ TEST_F(StartDecisionTest, NamesResumeAndItsConditionWhileAVoterIsSilent) {
 TEST_F(StartDecisionTest, NeverComparesALogOfAnEarlierHistory) {
   local_.history.has_log_of_earlier_history = true;
   EXPECT_EQ(decide().action, StartAction::archive_log);
-  survey_.reports[0].has_quorum = true;
+  poll_.reports[0].has_quorum = true;
   EXPECT_EQ(decide().action, StartAction::request_replacement);
   local_.history = {.is_log_history_unknown = true};
   EXPECT_EQ(decide().action, StartAction::request_replacement);
@@ -57,7 +57,7 @@ TEST_F(StartDecisionTest, DiscardsAMarkerOfAnEarlierHistoryOnlyWithoutALog) {
 
 TEST_F(StartDecisionTest, JoinsNoClusterFromBeforeAKnownRecovery) {
   local_.report = {.name = "a"};
-  survey_.reports[0].has_quorum = true;
+  poll_.reports[0].has_quorum = true;
   ASSERT_EQ(decide().action, StartAction::request_replacement);
   local_.history.later_recovery = "a later recovery";
   EXPECT_EQ(decide().action, StartAction::wait);
@@ -65,9 +65,9 @@ TEST_F(StartDecisionTest, JoinsNoClusterFromBeforeAKnownRecovery) {
 
 TEST_F(StartDecisionTest, FoundsNoClusterOverAnEarlierOne) {
   local_ = {.report = {.name = "a"}};
-  survey_.reports = {{.name = "b"}, {.name = "c"}};
+  poll_.reports = {{.name = "b"}, {.name = "c"}};
   EXPECT_EQ(decide().action, StartAction::claim);
-  local_.history.founding_objection = "an earlier cluster";
+  local_.history.founding_refusal = "an earlier cluster";
   EXPECT_EQ(decide().action, StartAction::wait);
   EXPECT_EQ(decide().reason, "an earlier cluster");
 }
@@ -79,32 +79,32 @@ TEST_F(StartDecisionTest, StartsNoMemberOnALogThatWasRolledBack) {
 
 TEST_F(StartDecisionTest, RefusesToResumeOnEachEvidenceOfTheOwnFiles) {
   silence_last_voter();
-  ASSERT_EQ(find_objection(), "");
+  ASSERT_EQ(find_refusal(), "");
   for (const auto field :
        {&ResumeEvidence::lacks_applied_entry, &ResumeEvidence::lacks_recorded_entry,
         &ResumeEvidence::has_record_of_later_history, &ResumeEvidence::is_membership_file_copy}) {
     ResumeEvidence evidence;
     evidence.*field = true;
-    EXPECT_NE(find_objection(evidence), "");
+    EXPECT_NE(find_refusal(evidence), "");
   }
-  EXPECT_NE(find_objection({.later_edge_name = "edge1"}), "");
+  EXPECT_NE(find_refusal({.later_edge_name = "edge1"}), "");
   for (const auto field : {&LocalEvidence::is_joining, &LocalEvidence::is_disk_suspect,
                            &LocalEvidence::is_behind_marker}) {
     local_.*field = true;
-    EXPECT_NE(find_objection(), "");
+    EXPECT_NE(find_refusal(), "");
     local_.*field = false;
   }
   local_.history.has_log_of_earlier_history = true;
-  EXPECT_THAT(find_objection(), HasSubstr("recovered"));
+  EXPECT_THAT(find_refusal(), HasSubstr("recovered"));
 }
 
 TEST_F(StartDecisionTest, ResumesOnALaggingLogUnlessAMajorityLacksACommittedEntry) {
   silence_last_voter();
-  survey_.reports[0] = make_report("b", 30);
-  survey_.reports[0].known_commit_index = 30;
-  EXPECT_EQ(find_objection(), "");
-  survey_.reports[0].known_commit_index = 31;
-  EXPECT_THAT(find_objection(), HasSubstr("old image"));
+  poll_.reports[0] = make_report("b", 30);
+  poll_.reports[0].known_commit_index = 30;
+  EXPECT_EQ(find_refusal(), "");
+  poll_.reports[0].known_commit_index = 31;
+  EXPECT_THAT(find_refusal(), HasSubstr("old image"));
 }
 
 }  // namespace

@@ -61,18 +61,18 @@ void RejoinSimulation::declare_disk_current(size_t index) {
       machine.process->replacement_serial != 0 || (machine.is_impaired && !is_visibly_old)) {
     return;
   }
-  VoterSurvey survey{.majority = get_majority(machines_.size())};
+  VoterReports poll{.majority = get_majority(machines_.size())};
   for (size_t other = 0; other < machines_.size(); ++other) {
     if (other != index && machines_[other].process &&
         raft_.members[other].partition_side == raft_.members[index].partition_side) {
-      survey.reports.push_back(machines_[other].process->controller.get_report());
+      poll.reports.push_back(machines_[other].process->controller.get_report());
     }
   }
   RejoinController& controller = machine.process->controller;
   LocalEvidence local = controller.get_evidence({});
   local.is_behind_marker &= defect_ != RejoinDefect::resumes_on_old_disk;
-  if (find_resume_objection(
-          local, defect_ == RejoinDefect::resumes_on_old_disk ? ResumeEvidence{} : evidence, survey)
+  if (find_resume_refusal(
+          local, defect_ == RejoinDefect::resumes_on_old_disk ? ResumeEvidence{} : evidence, poll)
           .empty()) {
     ++coverage_.resumption_count;
     controller.declare_disk_current();
@@ -232,9 +232,9 @@ std::string RejoinSimulation::describe_voters() const {
     const RaftMember& member = raft_.members[index];
     const VoterReport report = machines_[index].process->controller.get_report();
     text += fmt::format(
-        " [id {} standing {} position {}.{} commit {} running {} leader {} voters {}]",
-        member.disk.id, static_cast<int>(report.standing), report.position.term,
-        report.position.index, report.known_commit_index, member.is_running, member.is_leader,
+        " [id {} state {} position {}.{} commit {} running {} leader {} voters {}]", member.disk.id,
+        static_cast<int>(report.rejoin_state), report.position.term, report.position.index,
+        report.known_commit_index, member.is_running, member.is_leader,
         member.disk.log.empty() ? std::set<MemberId>() : member.disk.log.back().voters);
   }
   return text;
@@ -253,10 +253,10 @@ void RejoinSimulation::run_supervisor_step(size_t index) {
     start_member(index);
   } else if (process->replacement_serial != 0) {
     await_replacement(index);
-  } else if (process->next_surveyed_index < machines_.size()) {
-    survey_next_voter(index);
+  } else if (process->next_polled_index < machines_.size()) {
+    poll_next_voter(index);
   } else {
-    act_on_survey(index);
+    act_on_poll(index);
   }
 }
 
@@ -271,11 +271,11 @@ void RejoinSimulation::begin_rejoin(size_t index) {
                                              /*has_applied_entries=*/false);
 }
 
-// One report per step, so that other voters act between the reports of one survey.
-void RejoinSimulation::survey_next_voter(size_t index) {
+// One report per step, so that other voters act between the reports of one poll.
+void RejoinSimulation::poll_next_voter(size_t index) {
   Process& process = *machines_[index].process;
-  process.next_surveyed_index += process.next_surveyed_index == index ? 1 : 0;
-  const size_t other = process.next_surveyed_index++;
+  process.next_polled_index += process.next_polled_index == index ? 1 : 0;
+  const size_t other = process.next_polled_index++;
   if (other >= machines_.size()) {
     return;
   }
@@ -283,25 +283,25 @@ void RejoinSimulation::survey_next_voter(size_t index) {
       raft_.members[other].partition_side == raft_.members[index].partition_side) {
     const RejoinController& controller = machines_[other].process->controller;
     observe_member(other, controller.get_report().has_quorum);
-    process.survey.reports.push_back(controller.get_report());
+    process.poll.reports.push_back(controller.get_report());
   } else if (defect_ != RejoinDefect::ignores_silent_voters) {
-    process.survey.silent_voter_names.push_back(std::to_string(other));
+    process.poll.silent_voter_names.push_back(std::to_string(other));
   }
 }
 
-void RejoinSimulation::act_on_survey(size_t index) {
+void RejoinSimulation::act_on_poll(size_t index) {
   Process& process = *machines_[index].process;
-  VoterSurvey survey = std::exchange(process.survey, {});
-  process.next_surveyed_index = 0;
-  survey.majority = defect_ == RejoinDefect::allows_any_assistant ? machines_.size() + 1
-                                                                  : get_majority(machines_.size());
-  const StartAction action = process.controller.decide(survey).action;
+  VoterReports poll = std::exchange(process.poll, {});
+  process.next_polled_index = 0;
+  poll.majority = defect_ == RejoinDefect::allows_any_assistant ? machines_.size() + 1
+                                                                : get_majority(machines_.size());
+  const StartAction action = process.controller.decide(poll).action;
   if (action == StartAction::start_trusted || action == StartAction::start_assisting) {
     coverage_.assistance_count += process.controller.is_trusted() ? 0 : 1;
     start_member(index);
   } else if (action == StartAction::request_replacement) {
     const size_t sponsor =
-        std::stoul(std::ranges::find_if(survey.reports, &VoterReport::has_quorum)->name);
+        std::stoul(std::ranges::find_if(poll.reports, &VoterReport::has_quorum)->name);
     if (const std::optional<size_t> leader = raft_.find_leader(sponsor)) {
       process.replacement_id = raft_.allocate_member_id(index);
       process.replacement_serial =

@@ -48,8 +48,8 @@ class RejoinSimulation {
   // The memory of a running weir-server process.
   struct Process {
     RejoinController controller;
-    VoterSurvey survey;
-    size_t next_surveyed_index = 0;
+    VoterReports poll;
+    size_t next_polled_index = 0;
     uint64_t replacement_serial = 0;  // Nonzero while waiting for the answer to a replacement.
     MemberId replacement_id = 0;
     Milliseconds start_time{0};
@@ -82,8 +82,8 @@ class RejoinSimulation {
   // The counterpart of EtcdSupervisor.
   void run_supervisor_step(size_t index);
   void begin_rejoin(size_t index);
-  void survey_next_voter(size_t index);
-  void act_on_survey(size_t index);
+  void poll_next_voter(size_t index);
+  void act_on_poll(size_t index);
   void await_replacement(size_t index);
   void start_member(size_t index);
   void watch_member(size_t index);

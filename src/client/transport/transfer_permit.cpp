@@ -1,10 +1,10 @@
-#include "client/transport/transfer_turn.h"
+#include "client/transport/transfer_permit.h"
 
 #include <utility>
 
 namespace weir::client {
 
-bool TransferTurn::acquire() {
+bool TransferPermit::acquire() {
   if (queue_ == nullptr || is_held()) {
     return false;
   }
@@ -12,10 +12,10 @@ bool TransferTurn::acquire() {
   if (queue_->outage_) {
     throw Error(*queue_->outage_);
   }
-  return !std::exchange(has_had_turn_, true);
+  return !std::exchange(has_had_permit_, true);
 }
 
-void TransferTurn::record_outage(const Error& error) {
+void TransferPermit::record_outage(const Error& error) {
   if (is_held()) {
     queue_->outage_ = error;
   }

@@ -1,4 +1,4 @@
-#include "server/peer/write_forwarder.h"
+#include "server/peer/voter_forwarder.h"
 
 #include <set>
 
@@ -73,12 +73,12 @@ Sink& start_relayed_response(net::ResponseStream& input, net::Response& response
       input.get_headers().find("Content-Type").value_or(net::kBinaryContentType));
 }
 
-Route WriteForwarder::wrap_route(Route route) {
-  return wrap_route(std::move(route), std::bind_front(&WriteForwarder::forward_request, this,
+Route VoterForwarder::wrap_route(Route route) {
+  return wrap_route(std::move(route), std::bind_front(&VoterForwarder::forward_request, this,
                                                       /*needs_disk_space=*/true));
 }
 
-Route WriteForwarder::wrap_route(Route route, net::Handler forward) {
+Route VoterForwarder::wrap_route(Route route, net::Handler forward) {
   // Otherwise an edge's dispatcher would forward it first, to a voter that may have no space.
   route.placement = Placement::any_node;
   route.handler = [this, handler = std::move(route.handler), forward = std::move(forward)](
@@ -100,7 +100,7 @@ Route WriteForwarder::wrap_route(Route route, net::Handler forward) {
   return route;
 }
 
-void WriteForwarder::register_routes(Router& router, RepositoryRegistry& repositories) {
+void VoterForwarder::register_routes(Router& router, RepositoryRegistry& repositories) {
   repositories_ = &repositories;
   const auto check_writable = [this, &repositories](net::Request& request,
                                                     net::Response& response) {
@@ -118,7 +118,7 @@ void WriteForwarder::register_routes(Router& router, RepositoryRegistry& reposit
   router.add_route({"GET", std::string(kWritablePath), Access::peer, check_writable});
 }
 
-std::vector<Peer> WriteForwarder::list_voters() {
+std::vector<Peer> VoterForwarder::list_voters() {
   std::vector<Peer> voters = peers_.list_voters(compute_checksum(peers_.get_self().name));
   const std::scoped_lock lock(mutex_);
   // It still precedes the voters that are slow or suspected.
@@ -130,7 +130,7 @@ std::vector<Peer> WriteForwarder::list_voters() {
   return voters;
 }
 
-std::optional<replication::RepositoryId> WriteForwarder::find_repository_id(
+std::optional<replication::RepositoryId> VoterForwarder::find_repository_id(
     const net::Request& request) const {
   const auto name = request.parameters.find("repository");
   const auto repository = name == request.parameters.end()
@@ -139,7 +139,7 @@ std::optional<replication::RepositoryId> WriteForwarder::find_repository_id(
   return repository ? std::optional(repository->id) : std::nullopt;
 }
 
-std::optional<WritableVoter> WriteForwarder::guess_voter(const net::Request& request) {
+std::optional<WritableVoter> VoterForwarder::guess_voter(const net::Request& request) {
   const std::vector<Peer> voters = list_voters();
   const auto repository_id = find_repository_id(request);
   if (!repository_id || voters.empty() || peers_.is_slow(voters.front()) ||
@@ -151,7 +151,7 @@ std::optional<WritableVoter> WriteForwarder::guess_voter(const net::Request& req
       .condition = net::Headers::Field(kIfWritableHeader, std::to_string(*repository_id))};
 }
 
-void WriteForwarder::check_guess(const net::Request& request) const {
+void VoterForwarder::check_guess(const net::Request& request) const {
   const auto id = parse_unsigned(request.headers.find(kIfWritableHeader).value_or(""));
   if (id && (!disk_.has_free_space() || !replica_.has_probed_quorum() ||
              !can_load_repository(*repositories_, *id))) {
@@ -160,7 +160,7 @@ void WriteForwarder::check_guess(const net::Request& request) const {
   }
 }
 
-WritableVoter WriteForwarder::choose_voter(const net::Request& request, bool needs_disk_space) {
+WritableVoter VoterForwarder::choose_voter(const net::Request& request, bool needs_disk_space) {
   const std::string target = needs_disk_space
                                  ? std::string(kWritablePath)
                                  : fmt::format("{}?{}", kWritablePath, kAnyDiskParameter);
@@ -192,7 +192,7 @@ WritableVoter WriteForwarder::choose_voter(const net::Request& request, bool nee
   return chosen_voter.value();
 }
 
-bool WriteForwarder::is_isolated(const Peer& voter) {
+bool VoterForwarder::is_isolated(const Peer& voter) {
   const auto has_quorum = [&](const Peer& peer) {
     try {
       const std::string target = fmt::format("{}?{}", kWritablePath, kAnyDiskParameter);
@@ -207,12 +207,12 @@ bool WriteForwarder::is_isolated(const Peer& voter) {
   });
 }
 
-void WriteForwarder::record_refusal(const Peer& voter) {
+void VoterForwarder::record_refusal(const Peer& voter) {
   const std::scoped_lock lock(mutex_);
   refusing_voter_name_ = voter.name;
 }
 
-std::unique_ptr<net::ResponseStream> WriteForwarder::send(const Peer& voter,
+std::unique_ptr<net::ResponseStream> VoterForwarder::send(const Peer& voter,
                                                           const net::Request& request, Source& body,
                                                           net::Headers added_headers,
                                                           const PeerTimeouts& timeouts,
@@ -235,7 +235,7 @@ std::unique_ptr<net::ResponseStream> WriteForwarder::send(const Peer& voter,
   return peers_.open(voter, forwarded);
 }
 
-void WriteForwarder::forward_to_voter(net::Request& request, net::Response& response) {
+void VoterForwarder::forward_to_voter(net::Request& request, net::Response& response) {
   if (is_forwarded_request(request)) {
     throw Error(ErrorCode::unavailable, "edge {} received a request that was already forwarded",
                 peers_.get_self().name);
@@ -245,7 +245,7 @@ void WriteForwarder::forward_to_voter(net::Request& request, net::Response& resp
 
 // A disconnect of the client is passed on to the voter, so that it grants no lock to a client that
 // has gone.
-void WriteForwarder::forward_body(bool needs_disk_space, const net::Request& request, Source& body,
+void VoterForwarder::forward_body(bool needs_disk_space, const net::Request& request, Source& body,
                                   net::Response& response) {
   const Peer voter = choose_voter(request, needs_disk_space).peer;
   response.check_client_connected();
@@ -258,7 +258,7 @@ void WriteForwarder::forward_body(bool needs_disk_space, const net::Request& req
                  response);
 }
 
-void WriteForwarder::forward_request(bool needs_disk_space, net::Request& request,
+void VoterForwarder::forward_request(bool needs_disk_space, net::Request& request,
                                      net::Response& response) {
   if (!request.path.ends_with(wire::kUploadChunksEndpoint) || !keeps_uploads()) {
     forward_body(needs_disk_space, request, request.body, response);
@@ -271,7 +271,7 @@ void WriteForwarder::forward_request(bool needs_disk_space, net::Request& reques
   }
 }
 
-void WriteForwarder::report_upload(const net::Request& request, UploadKind kind,
+void VoterForwarder::report_upload(const net::Request& request, UploadKind kind,
                                    ReplayableSource& body) {
   const auto repository_id = find_repository_id(request);
   if (std::optional<File> copy = body.take_copy(); copy && repository_id && keeps_uploads()) {

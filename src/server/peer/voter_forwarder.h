@@ -27,11 +27,12 @@ bool is_forwarded_request(const net::Request& request);
 // Starts `response` with the status and the headers of a voter's `input`, and returns its body.
 Sink& start_relayed_response(net::ResponseStream& input, net::Response& response);
 
-// Sends requests that change something to a voter that can execute them. Thread-safe.
-class WriteForwarder {
+// Sends writes, and the reads that an edge cannot answer, to a voter that can execute them.
+// Thread-safe.
+class VoterForwarder {
  public:
   // The arguments must outlive the forwarder.
-  WriteForwarder(replication::Replica& replica, PeerClient& peers, const DiskSpace& disk)
+  VoterForwarder(replication::Replica& replica, PeerClient& peers, const DiskSpace& disk)
       : replica_(replica), peers_(peers), disk_(disk) {}
 
   // Returns `route` such that its handler runs on a voter with free disk space that is not
