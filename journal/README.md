@@ -198,6 +198,7 @@ later one supersedes says so at its top.
 
 - [Blocking threads, not coroutines](concurrency.md)
 - [Clang instead of GCC 12](compiler.md)
+- [The structure and size of `src/` in 0.6.0](source-structure.md)
 
 ## Bugs
 

@@ -133,7 +133,8 @@ With Git 2.56, and a profile of 60,000 files in a tree of 2 million.
 | No pack is cut while the object store hangs | [The segment's object stays while a node reads it](bugs/stalled-pack-loses-segment.md) | Met |
 | Fewer known issues | 58 scripts with `# Known issue`, against 63 in 0.5.0 | Met |
 | Debian 13's etcd 3.5 | [No package was available](resume.md#etcd-35) | Not run; the server still refuses it |
-| The lines of `src/` for each feature | In all, 45,614 were added and 12,948 removed between 0.5.0 and f3284272 | Not counted by feature |
+| The lines of `src/` for each feature | [Net lines](source-structure.md#lines-for-each-feature): storm 7,528, bundles 1,974, offices 4,736, Windows 6,113, daily work 6,953, sign-in and web 5,344, upkeep 1,437. In all, 49,810 were added and 15,725 removed up to c1715dda | Counted; `src/` grew by 24% |
+| Split classes, one sync, one outcome of a push, standard names, no code for old upgrades | [The sync, the outcome and five of eight classes](source-structure.md#files-with-several-jobs) | Met in part: `Remote`, `Repository` and `Node`, two meanings of "history" and "clone", and four small branches for old programs stay |
 | An independent check of each feature | [The storm's path](check-storm.md), [offices](check-offices.md), [daily work](check-daily-work.md), [Windows](check-windows.md), and [sign-in and the web interface](check-web.md) | Done |
 | Sanitizers and fuzzers on the new code | [A first run](review-0.6.0.md#sanitizers-and-fuzzing), and [a second](fuzzing.md#the-code-of-release-060): about 290 test runs under TSan, 161 under ASan, and 24 fuzz targets for 60 or 120 s. It found one leak | Done, before the last fixes |
 | The recorded run under load and faults, after the last fixes | [The last one](../docs/guarantees.md#the-last-run) is of 0.5.0 | Not run |
