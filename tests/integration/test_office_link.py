@@ -145,6 +145,21 @@ def test_the_blobs_of_a_history_slice_are_filled_together(start_studio):
     assert voter.log.read_text().count("/ranges' by") < 25
 
 
+def test_a_pack_beyond_the_first_prefetch_is_filled_together(start_studio):
+    # The first prefetch takes a quarter of the cache, which is 16 of the pack's 40 MB.
+    studio = start_studio(OFFICE, settings=["log.level = 'debug'", "cache.edge_disk = '64MiB'"])
+    edge, voter = studio.cluster.nodes["edge1"], studio.cluster.voters[0]
+    files = {f"file{index:04}": os.urandom(40_000) for index in range(2000)}
+    studio.push_files(files)
+    # The tip has every other blob of the first segment.
+    replaced_files = dict.fromkeys(list(files)[::2], b"replaced")
+    studio.push_files(replaced_files)
+
+    check_files(studio.clone(edge, "user", "--depth=1", program="git"), files | replaced_files)
+
+    assert voter.log.read_text().count("/ranges' by") < 200
+
+
 def test_an_edge_that_loads_history_shares_what_it_reads_through(start_studio):
     studio = start_studio(OFFICE)
     edge = studio.cluster.nodes["edge1"]

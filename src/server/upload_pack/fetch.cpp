@@ -241,9 +241,13 @@ void Fetch::write_pack(const storage::ObjectSet& objects, Sink& output) const {
     for (const auto& [object, base] : options.thin_bases) {
       add_entry(base);
     }
+    // The prefetch above covers only a part of a large pack, and may be evicted before its use.
+    options.prefetch_entries = [this, edge_cache](std::span<const storage::EntryLocation> next) {
+      skip_if_unreadable(
+          [&] { edge_cache->prefetch_entries(exchange_.get_repository().get_id(), next); });
+    };
     // An object whose base is unreadable is sent whole.
-    skip_if_unreadable(
-        [&] { edge_cache->prefetch_entries(exchange_.get_repository().get_id(), entries); });
+    options.prefetch_entries(entries);
   }
   OutageWait& outage_wait = AdmissionController::RequestScope::get_outage_wait();
   uint64_t written_bytes = 0;

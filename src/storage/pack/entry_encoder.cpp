@@ -16,6 +16,7 @@ namespace {
 
 constexpr size_t kMaxWindowSteps = 16384;
 constexpr uint64_t kMaxWindowExpandedBytes = 4 * kMebibyte;
+constexpr uint64_t kMaxWindowPrefetchedBytes = 16 * kMebibyte;
 // Reading and checking this many unselected bytes costs about as much as one more read call.
 constexpr uint64_t kMaxLocalGapBytes = 4 * kKibibyte;
 // An edge fetches exactly the entries that it needs, many in one request.
@@ -62,6 +63,7 @@ void EntryEncoder::encode(const EntrySelection& selection) {
   const Segment& segment = *selection.segment;
   family_.clear();
   uint64_t expanded_bytes = 0;
+  uint64_t prefetched_bytes = 0;
   EntryRange consecutive;
   EntryRange families;
   for (auto position = selection.indexes.begin(); position != selection.indexes.end();) {
@@ -80,9 +82,14 @@ void EntryEncoder::encode(const EntrySelection& selection) {
     if (window_.back().action == Action::reencode) {
       expanded_bytes += segment.get_table().get_entry(index).content_size;
     }
-    if (window_.size() == kMaxWindowSteps || expanded_bytes >= kMaxWindowExpandedBytes) {
+    if (options_.prefetch_entries) {
+      prefetched_bytes += segment.get_table().get_stored_size(index);
+    }
+    if (window_.size() == kMaxWindowSteps || expanded_bytes >= kMaxWindowExpandedBytes ||
+        prefetched_bytes >= kMaxWindowPrefetchedBytes) {
       write_window(segment);
       expanded_bytes = 0;
+      prefetched_bytes = 0;
     }
   }
   write_window(segment);
@@ -129,6 +136,15 @@ std::optional<EntryLocation> EntryEncoder::find_thin_base(const EntryLocation& o
 }
 
 void EntryEncoder::write_window(const Segment& segment) {
+  // The local entries are the last ones of a segment.
+  if (options_.prefetch_entries && !window_.empty() && !segment.is_local(window_.front().index)) {
+    std::vector<EntryLocation> entries;
+    entries.reserve(window_.size());
+    for (const Step& step : window_) {
+      entries.push_back({&segment, step.index});
+    }
+    options_.prefetch_entries(entries);
+  }
   const std::vector<ContentPointer> reencoded_entries = reencode_entries(segment);
   auto next_reencoded = reencoded_entries.begin();
   std::span<const Step> steps = window_;

@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <functional>
+
 #include "storage/pack/entry_selection.h"
 #include "storage/pack/history_run.h"
 
@@ -16,6 +18,9 @@ struct PackOptions {
   // An object that would be sent whole is sent as a REF_DELTA against its base if that is smaller,
   // which makes the pack thin. Empty for a self-contained pack.
   DeltaBases thin_bases;
+  // If set, it gets the entries of about 16 MiB just before they are read. It does not change the
+  // pack's bytes.
+  std::function<void(std::span<const EntryLocation>)> prefetch_entries;
 };
 
 // Returns the entries of `run`, which is of `segment`. Throws invalid_input unless its ranges are
