@@ -23,6 +23,16 @@ One process opens, reads and closes 20,001 cached files, three times alternately
 | `weir.trackOpens=false` | 24, 15, 35 | 0.23 and 0.28 s |
 | Real files on tmpfs | 36, 12 | |
 
+Later, on four cores that ran nothing else, a C program read 20,040 cached files of about 400 bytes. Each cell has three passes in each of three alternating clones.
+
+| | Microseconds for each file |
+|---|---|
+| Tracked opens | 53 to 55, 60, 67 to 71 |
+| `weir.trackOpens=false` | 7.3 to 8.1, 5.2 to 6.3, 7.0 to 7.5 |
+| Real files on tmpfs | 3.9 to 4.2, 3.7, 5.3 |
+
+So the two requests of a tracked open cost about 50 µs without any load, which is twice the target for the whole open.
+
 ## The choice
 
 The scan misses a process in a sibling container, one that is not dumpable, and one that is inside `munmap` at that moment. Git then misses its stores until they are written back, a sync keeps them in the recovery directory, and a forced unmount loses them.

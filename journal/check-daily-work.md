@@ -84,6 +84,21 @@ Of curl's last seven, five have more than 8 copies, and two take another of seve
 | A cached open in a mount: 25 µs | [15 to 35 µs](cached-opens.md) with `weir.trackOpens=false`, which any mount can set, and 140 without | Missed by default. Only a request for each open gives the exact list of mapped files |
 | An import on ten cores: 0.5 GB/s | [0.21 GB/s](import.md) on four | Not run |
 
+### On reserved cores
+
+The same benchmark after the last changes, on ten cores that ran nothing else: nine runs with 1,000 locks, and three with 500,000 files. [Another page](two-million-commits.md#daily-commands) has a long history.
+
+| Seconds | 60,000 files | 500,000 files |
+|---|---|---|
+| `git status`, `add`, `commit`, `switch` | 0.02, 0.06, 0.06, 0.08 | 0.14, 0.47, 0.34, 0.53 |
+| `git stash`; a rebase | 0.31 (0.25 to 0.34); 0.28 (0.23 to 0.31) | 2.2; 1.8 |
+| `git status` after a sync | 0.06 | **0.42** (0.35 to 0.44) |
+| `weir edit` | 0.05 | 0.11 |
+| `weir submit -m` of a path; of all | 0.27 (0.25 to 0.31); 0.30 (0.27 to 0.33) | 1.2; 1.0 |
+
+Git's trace of a status of 0.41 s after a sync has 0.17 s for writing the index, and 0.10 s for `name-hash-init`, which any directory that it must list again causes. The next status has neither, and takes 0.12 s.
+One run with `index.skipHash` took 0.30 s, and one with `--no-optional-locks`, which writes no index, 0.22 s. The first [hides damage to the index](safe-sparse-index.md#the-file-monitor), so it stays off.
+
 ## Left open
 
 - go-git fails in a profile. JGit and isomorphic-git [now refuse one](safe-sparse-index.md#jgit-and-isomorphic-git).

@@ -3,7 +3,7 @@
 ## Problem
 [Tree slices](tree-slices.md) were measured with one request at a time. The targets are for 3,000 shallow agents at once: a p99 under 10 s across
 a 40,000-file merge, 5 times below Git's, and fresh clones within 1.5 times their roofline. **The 10 s and the clones' target were missed, and the ratio to Git was not measured.**
-The fleet has not run since. The later work, [on one machine](#on-one-machine), cut the server's cost by a tenth to a fifth and ended the clones' failures.
+[Release 0.6.0](#with-bundles-on-ten-cores) ran with simulated agents. The later work, [on one machine](#on-one-machine), cut the server's cost by a tenth to a fifth and ended the clones' failures.
 
 ## Method
 `bench/run fleet --agents 15 --profiles team- --depth 1 --force` on 200 two-core VMs and three 8-core voters, with TLS (P-384) and Linux 7.3. The preset is `studio` with seed 2701:
@@ -211,6 +211,47 @@ A refusal now says whether a bulk request has ended in the last 10 s, and the ti
 | No timeout for any refusal as overloaded | A node whose slots are held by stalled clients would hang every command |
 
 Under overload that never ends, a client can now wait without a limit. A clone still opens 31 to 40 connections here, and a small push has a p99 of 2.4 to 5.4 s beside the clones.
+
+## With bundles, on ten cores
+The fleet's repository (`studio`, seed 2701, 200,000 commits and refs) on three real voters of b984aaa2, with TLS (P-384), tokens, tmpfs and `cache.memory` of 4 GB. Ten cores ran nothing else, but shared their caches and memory with builds and tests.
+
+**Every client is simulated,** so these times do not compare with the fleet's 30 s. An agent of `weir-bench storm --shallow --bases 1000` makes a real client's requests on its own connections, and applies and hashes its blobs. It writes nothing,
+and its trees are built and hashed after the clock. All start at one instant, when the merge's push returns; that push by stock Git takes 4 to 5 s. The first voter is the URL of 48% of them. The 9,000 watchers are sockets of three Python processes,
+which ask again when a response ends; no push moves their branches. One client pushes up to 2.3 times a second, and one reads a blob five times a second. The branch was pushed before the agents were prepared.
+
+A first storm has a new merge, 1,000 commits after the last. A repeated one moves the branch back and merges again. *Browsing* is one person at each voter, who opens the views of `bench/run browse` 0.1 s apart. No agent failed, and no watcher was disconnected.
+
+| Agents, in the order of the runs | Storm | p50, s | p99, s | Voters' CPU-ms for each agent | The agent's CPU-ms | Slowest push, s |
+|---|---|---|---|---|---|---|
+| 3,000 with `tree:0`; five cores for the voters and five for the clients | First | 11.1, 13.0, 13.5 | **13.5, 16.4, 16.5** | **15.7, 18.0, 18.7** | 21 to 24 | 1.9 to 3.3 |
+| | First, with browsing | 12.6, 13.7 | 15.3, 17.0 | 17.8, 20.3 | 23, 25 | 2.7, 4.3 |
+| | Repeated | 9.0, 9.8 | 12.1, 13.9 | **10.7, 11.9** | 19, 22 | 2.6, 4.9 |
+| | Repeated, with browsing | 10.3 | 14.0 | 13.9 | 21 | 2.9 |
+| The same with all trees | First | 20.6 | 25.6 | 25.3 | 37 | 3.7 |
+| An eighth: 375 with `tree:0` and 1,125 watchers; three cores and seven | First | 3.3 | **3.8** | 28 | 23 | 0.55 |
+| | First, with browsing; the first of them after a restart | 4.4, 3.5 | 5.3, 4.5 | 41, 35 | 25, 24 | 0.5 |
+| | Repeated | 1.8 | 2.3 | 18 | 24 | 0.14 |
+
+An agent receives 430 to 480 KB in 6 requests, or 1.4 MB with all trees. The voters' time includes etcd, the watchers and the background load: 0.5 to 0.6 cores, or 2 to 3 ms for each of 3,000 agents.
+
+**Ten cores cannot show the target of 5 s.** The simulated agents alone need 63 to 74 CPU-seconds. Their five cores were 90 to 95% busy, and the voters' 54 to 74%. A first storm costs the voters 47 to 56 CPU-seconds, which is 2.0 to 2.3 s of the fleet's 24 cores.
+The eighth has the fleet's agents for each core of a voter, which binds there, and met 5 s in its one plain run. It is the harder case for the voters, since an eighth of the agents share the same builds. It has no real agent, whose own sync takes [about 0.4 CPU-seconds](agent-floor-gap.md#a-profile-of-studio).
+
+**10 ms for each agent is missed, also in a repeated storm.** In a profile of a rehearsal, libcrypto had 33% of the voters' samples, much of it in the generic arithmetic of P-384, which [this machine's OpenSSL configuration selects](admission.md#the-key-exchange). The kernel had 27%.
+Among the samples with stacks, cuts had 9%, builds of pieces 5%, and the timers that send the watchers' keepalives 5%.
+
+**The slowest push took 2 to 5 s** in each storm of 3,000, where the median was 0.02 s, and a blob read up to 1.5 s. I did not trace them. The voters had a fifth of the fleet's cores, and with the fleet's share a push took at most 0.55 s.
+
+### The web interface beside it
+| In three storms of 3,000 | Views | Median, s | The slowest of each storm, s |
+|---|---|---|---|
+| All but the search of file names | 669 | At most 0.03 | 0.74, 0.24, 0.62 |
+| That search | 93 | 0.02 | **2.1, 1.6, 3.9** |
+
+So p99 over all views is 1.3 to 2.9 s, against a target of 1 s. The slow searches are probably each voter's first of the new tree: the merge changes every block of the names' cache, so it [reads every tree again](two-million-commits.md#the-web-interface), now on busy cores.
+In the eighth, one such search took 2.2 s, and the others had not ended when the storm did. Any other view took at most 0.54 s there.
+
+With 3,000 agents, browsing left p99 within the noise, and added about 2 ms for each agent. **In the eighth it added 0.7 s or more:** there it was a fifth of the voters' work, with three such searches. A node that rebuilt its names at a lower priority would protect the storm, and slow the search further.
 
 ## What failed
 - Two agent machines showed neither the cost of the plans nor the collapse. A rehearsal needs the fleet's number of requests for each server core.

@@ -40,8 +40,8 @@ The agents that measure the nodes' CPU time are simulated clients of real nodes.
 
 | Target | Measured | Result |
 |---|---|---|
-| 10 ms of server CPU time for a profile agent, or 1.5 times nginx | [One voter: 20 ms in a first storm, and 7.6 and 8.2 in a repeated one](tree-bundles.md#results). [Three voters: 21 and 25 ms](bundles.md#the-nodes-cost-measured-again). nginx was not run beside them | **Missed** in a first storm: most short intervals have one reader, and each voter cuts them |
-| 3,000 such agents beside 9,000 watchers: p99 of 5 s | | Not run |
+| 10 ms of server CPU time for a profile agent, or 1.5 times nginx | [3,000 agents, three voters and 9,000 watchers: 16 to 19 ms in first storms, and 11 and 12 in repeated ones](studio-storm.md#with-bundles-on-ten-cores), of which 2 to 3 are the idle cost. [One voter without watchers: 20, and 7.6 and 8.2](tree-bundles.md#results). nginx was not run beside them | **Missed**: libcrypto has a third, with P-384, and each voter cuts the short intervals, most of which have one reader |
+| 3,000 such agents beside 9,000 watchers: p99 of 5 s | [13.5 to 16.5 s with simulated agents on ten cores, and 3.8 s for an eighth of them on an eighth of the voters' cores](studio-storm.md#with-bundles-on-ten-cores), once | **Missed** on ten cores, where the simulated agents' five bind. The voters need 2.3 s of 24 cores |
 | A merge ten times the memory caches: 1.3 times the CPU time | [0.85 to 1.15 times](bundles.md#the-nodes-cost-measured-again). The page cache was not bounded | Met |
 | An agent's bytes within 1.2 times the direct difference at p50, on all traffic | [0.76 to 1.08 with 16 agents](hard-traffic.md#sixteen-agents). Alone on PostgreSQL, [1.27 from a base of 30 commits, and at most 1.07 otherwise](hard-traffic.md#postgresql) | **Missed** for that move: its commits, and the ids of intermediate versions. Met for the others |
 | Nodes send each piece 1.2 times to a site with peers, under a moving trunk | [31.7 MB for 33.4 MB of distinct pieces](hard-traffic.md#sixteen-agents), with `weir.peerNetwork` | Met with that setting. Not counted with a site alone |
@@ -96,17 +96,17 @@ With Git 2.56, and a profile of 60,000 files in a tree of 2 million.
 
 | Target | Measured | Result |
 |---|---|---|
-| `git status`, `add`, `commit` and `switch` in 0.15 s | [0.04, 0.09, 0.09 and 0.11 s](check-daily-work.md#targets) | Met |
-| `git stash` and a rebase in 0.5 s | [0.44 s (0.40 to 0.59) and 0.39 s](check-daily-work.md#targets). [One earlier median](safe-sparse-index.md#measurements) of the stash was 0.52 s | Met, narrowly |
-| `git status` after a sync with 500,000 files in 0.3 s | [0.46 s](check-daily-work.md#targets) | **Missed**: Git writes the whole index again |
+| `git status`, `add`, `commit` and `switch` in 0.15 s | [0.02, 0.06, 0.06 and 0.08 s](check-daily-work.md#on-reserved-cores) | Met |
+| `git stash` and a rebase in 0.5 s | [0.31 and 0.28 s](check-daily-work.md#on-reserved-cores). [At 2 million commits, 0.59 and 1.9 s; with only the trunk's refs, 0.57 and 0.45](two-million-commits.md#daily-commands) | Met with a short history. **Missed** at the studio's: the rebase's `git fetch` reads the commit of each of 200,000 refs. The stash was not traced |
+| `git status` after a sync with 500,000 files in 0.3 s | [0.42 s (0.35 to 0.44)](check-daily-work.md#on-reserved-cores) | **Missed**: Git writes the whole index again in 0.17 s, and hashes all its names in 0.10 s |
 | A path's first 100 commits of 2 million in 0.2 s | [0.13 s; one of 180 files took 0.34 s, and the others at most 0.17](two-million-commits.md#a-paths-history), on reserved cores | Met, but for that one query |
 | A blame of 500 revisions in 1 s | [0.53 to 0.92 s for a generated file of 3,510 lines](two-million-commits.md#a-paths-history), at 2 million commits. [Files of git/git](path-history.md#results) took up to 2.5 s under load, with revisions not counted | Met |
 | `weir log` and `weir blame` equal Git's | [All 670 blames, all 1,296 logs of two histories, and 233 of 240 logs of a third](check-daily-work.md#copies-in-weir-log) | **Missed** for 7 logs: the search for copies is bounded |
-| `weir edit` in 0.3 s | [0.05 s](check-daily-work.md#targets), beside 1,000 locks | Met; not run with a long history |
-| `weir submit -m` in 0.3 s | [0.39 and 0.41 s](check-daily-work.md#targets) | **Missed** on the loaded machine: about 20 processes in sequence |
-| A cached open in a mount in 25 µs | [137 to 166 µs; 15 to 35 with `weir.trackOpens=false`](cached-opens.md#measurements) | **Missed** by default: only a request for each open finds every mapped file. Met at the median for an agent's mount |
+| `weir edit` in 0.3 s | [0.05 s](check-daily-work.md#on-reserved-cores) beside 1,000 locks, and [0.07 s](two-million-commits.md#daily-commands) at 2 million commits | Met |
+| `weir submit -m` in 0.3 s | [0.27 and 0.30 s, and 0.33 at most](check-daily-work.md#on-reserved-cores). [At 2 million commits, 0.64 and 0.68 s; with only the trunk's refs, 0.38 and 0.40](two-million-commits.md#daily-commands) | Met at the median with a short history. **Missed** at the studio's: `git push` spends 0.3 s on 200,000 local refs, and about 20 processes run in sequence |
+| A cached open in a mount in 25 µs | [53 to 71 µs; 5 to 8 with `weir.trackOpens=false`](cached-opens.md#measurements) | **Missed** by default: only a request for each open finds every mapped file. Met for an agent's mount |
 | The scripts of 20 reported faults pass | [All 20 did](check-manual.md#the-reported-faults) | Met |
-| An import of 0.5 GB/s on ten cores | [0.21 GB/s on four](import.md#the-import) | Not run |
+| An import of 0.5 GB/s on ten cores | [0.41 GB/s with TLS, and 0.50 and 0.51 without](import.md#on-ten-cores), with the client on the same ten cores | **Missed** with TLS: 19 CPU-seconds for each GB, of which the client has 5.4. Met without |
 
 ## Sign-in and the web interface
 
@@ -119,8 +119,8 @@ With Git 2.56, and a profile of 60,000 files in a tree of 2 million.
 | `raw` streams 4 GB | [4.1 GiB in 6.0 s, with the right checksum](downloads.md#measurements) | Met |
 | A page's data in 0.2 s at p99, on an idle node | [At most 0.14 s, for a history](two-million-commits.md#the-web-interface), at 2 million commits. The slowest of 600 histories took 0.43 s, and a node's first search 0.28 and 0.30 s | Met at p99. **Missed** by the first search, which reads every tree: 2 to 3 CPU-seconds |
 | A commit of 40,000 files and a directory of 100,000 entries open at once | [A page takes 12 to 36 ms](web-interface.md#times) | Met |
-| A page's data in 1 s beside a storm | [At most 0.39 s beside 64 clones](web-interface.md#times) | Not run beside a storm |
-| Browsing does not slow a storm | | Not run |
+| A page's data in 1 s beside a storm | [At most 0.74 s, but 1.6 to 3.9 s for the slowest search of file names](studio-storm.md#the-web-interface-beside-it), beside 3,000 simulated agents on five cores | **Missed** by that search, which reads every tree again after the merge. Met for the other views |
+| Browsing does not slow a storm | [p99 of 15.3 and 17.0 s against 13.5 to 16.5](studio-storm.md#the-web-interface-beside-it), with one person at each voter. With one core for each voter, 4.5 and 5.3 s against 3.8 | Within the noise for 3,000 agents. **Missed** where the voters' cores bind: each voter's search reads every tree |
 
 ## Tests and upkeep
 
