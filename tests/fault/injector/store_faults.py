@@ -1,12 +1,11 @@
 """An object store that is down, slow or wrong, and a tier that is turned off and on."""
 
 import json
-import threading
-from concurrent.futures import ThreadPoolExecutor
 
 from fault.injector.injector import Fault, FaultInjector
 from fault.injector.process_faults import boot_machine
 from fault.record import Outcome, Update
+from fault.workload.concurrent_fetches import ConcurrentFetches, Fetch
 from fault.workload.connection import RequestError
 from fault.workload.git_client import GitClient
 from fault.workload.light_client import LightClient
@@ -66,30 +65,21 @@ def hang_store(injector: FaultInjector) -> None:
     commit_id, blob_id = _offload_small_files(injector, private_client)
     node = injector.random.choice(cluster.machines)
 
-    # A node refuses new fetches once the outage is old, so the threads start before it does.
-    start_barrier = threading.Barrier(_WAITING_FETCH_COUNT + 1)
-
-    def fetch_blob(index: int) -> None:
-        waiting_client = LightClient(private_client.context, f"{client.name}-{index}")
-        start_barrier.wait()
-        waiting_client.fetch_objects(commit_id, blob_id, node=node.url)
-
     def are_fetches_waiting() -> bool:
         return node.get_metric("weir_outage_waiting_requests") >= _IDENTITY_SLOT_COUNT
 
-    with ThreadPoolExecutor(_WAITING_FETCH_COUNT) as pool:
+    fetch = Fetch(node.url, commit_id, blob_id)
+    with ConcurrentFetches(private_client, fetch, _WAITING_FETCH_COUNT) as fetches:
         try:
-            fetches = [pool.submit(fetch_blob, index) for index in range(_WAITING_FETCH_COUNT)]
-            cluster.wait_until(
-                lambda: start_barrier.n_waiting == _WAITING_FETCH_COUNT, "the threads have started"
-            )
+            # A node refuses new fetches once the outage is old, so the connections open first.
+            cluster.wait_until(fetches.is_ready, "the connections are open")
             proxy.is_hung = True
-            start_barrier.wait()
+            fetches.start()
             cluster.wait_until(
-                lambda: are_fetches_waiting() or all(fetch.done() for fetch in fetches),
+                lambda: are_fetches_waiting() or fetches.is_done(),
                 "the fetches wait for the store",
             )
-            if all(fetch.done() for fetch in fetches):
+            if fetches.is_done():
                 raise AssertionError(f"the fetches from {node.name} did not wait for the store")
             refs = client.read_refs([f"refs/heads/{client.name}-later"], node=node.url)
             if not refs:
@@ -101,10 +91,6 @@ def hang_store(injector: FaultInjector) -> None:
             )
         finally:
             proxy.is_hung = False
-            if start_barrier.n_waiting:
-                start_barrier.abort()
-    for fetch in fetches:
-        fetch.result()
     # The final audit covers only the workload's repository.
     if not GitClient(private_client.context, client.name).clone_mirror(node.url):
         raise AssertionError(f"{node.name} cannot serve the files after the store has hung")

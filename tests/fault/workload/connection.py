@@ -1,5 +1,6 @@
 """A minimal client of Git's smart HTTP protocol. It never retries, and hides no failure."""
 
+import contextlib
 import http.client
 import io
 import ssl
@@ -67,16 +68,30 @@ class Connection:
         self, endpoint: str, body: bytes, content_type: str, added_headers: Mapping[str, str] = {}
     ) -> tuple[int, bytes]:
         """Returns the status and the body. A body that is cut inside a pack is TRUNCATED."""
+        self._write_request(endpoint, body, content_type, added_headers)
+        return self._read_response()
+
+    def _write_request(
+        self, endpoint: str, body: bytes, content_type: str, added_headers: Mapping[str, str]
+    ) -> None:
         headers = {**self._headers, "Content-Type": content_type, "Git-Protocol": "version=2"}
         headers["Content-Length"] = str(len(body))
         headers |= added_headers
-        try:
+        with self._close_on_failure():
             target = f"{self._path}/{endpoint}"
             self._connection.request("POST", target, self.split_body(body), headers)
-            response = self._connection.getresponse()
+
+    @contextlib.contextmanager
+    def _close_on_failure(self) -> Iterator[None]:
+        try:
+            yield
         except (OSError, http.client.HTTPException) as error:
             self.close()
             raise RequestError(Outcome.FAILED, repr(error)) from error
+
+    def _read_response(self) -> tuple[int, bytes]:
+        with self._close_on_failure():
+            response = self._connection.getresponse()
         self.wait_before_body()
         received = bytearray()
         try:
@@ -107,10 +122,16 @@ class Connection:
         return {name: listed.get(name, ZERO_ID) for name in names}
 
     def fetch_pack(self, object_id: str, is_shallow: bool) -> bytes:
+        self.request_pack(object_id, is_shallow)
+        return self.receive_pack()
+
+    def request_pack(self, object_id: str, is_shallow: bool) -> None:
         arguments = [f"want {object_id}", "ofs-delta", *["deepen 1"] * is_shallow, "done"]
-        response = self._call_service("git-upload-pack", _encode_command("fetch", arguments))
+        self._write_service_request("git-upload-pack", _encode_command("fetch", arguments))
+
+    def receive_pack(self) -> bytes:
         pack = bytearray()
-        for payload in split_packets(response):
+        for payload in split_packets(self._read_service_response()):
             if payload.startswith(_PACK_BAND):
                 pack += payload[1:]
             elif payload.startswith((b"ERR ", _ERROR_BAND)):
@@ -141,8 +162,16 @@ class Connection:
             raise RequestError(Outcome.REJECTED if is_definite else Outcome.SERVER_ERROR, report)
 
     def _call_service(self, service: str, body: bytes, headers: Mapping[str, str] = {}) -> bytes:
-        content_type = f"application/x-{service}-request"
-        status, response = self.send_request(service, body, content_type, headers)
+        self._write_service_request(service, body, headers)
+        return self._read_service_response()
+
+    def _write_service_request(
+        self, service: str, body: bytes, headers: Mapping[str, str] = {}
+    ) -> None:
+        self._write_request(service, body, f"application/x-{service}-request", headers)
+
+    def _read_service_response(self) -> bytes:
+        status, response = self._read_response()
         if status != http.client.OK:
             message = f"{status} {response.decode(errors='replace')}"
             raise RequestError(Outcome.SERVER_ERROR, message)

@@ -14,6 +14,16 @@ _LARGE_FILE_PROBABILITY = 0.01
 _UNSHARED_FILE_BYTES = 6 << 20
 
 
+def verify_pack(pack: bytes, object_id: str, is_shallow: bool) -> dict[str, GitObject]:
+    """Returns its objects. Raises RequestError unless `pack` has the closure of `object_id`."""
+    try:
+        objects = decode_pack(pack)
+        check_closure(objects, object_id, follows_parents=not is_shallow)
+    except CorruptPackError as error:
+        raise RequestError(Outcome.CORRUPT, str(error)) from error
+    return objects
+
+
 class LightClient(Client):
     tool = "light"
 
@@ -67,12 +77,7 @@ class LightClient(Client):
         """Returns the verified closure of `object_id`, or an empty result if the fetch fails."""
         with self.record(Kind.FETCH, node=node or self.choose_node(), root_id=root_id) as event:
             pack = self.get_connection(event.node).fetch_pack(object_id, is_shallow)
-            try:
-                objects = decode_pack(pack)
-                check_closure(objects, object_id, follows_parents=not is_shallow)
-            except CorruptPackError as error:
-                raise RequestError(Outcome.CORRUPT, str(error)) from error
-            return objects
+            return verify_pack(pack, object_id, is_shallow)
         return {}
 
     def make_objects(
