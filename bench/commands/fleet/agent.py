@@ -122,12 +122,14 @@ class Agent:
         self.programs.run_git(self.workspace, *command)
 
     def create_seed(self) -> Optional[Path]:
-        """Returns a repository with the trees of the oldest base, for a shallow Git agent. A
-        machine then downloads them once, and each agent only what its base has changed."""
+        """Returns a repository with the oldest base, for a shallow Git agent. A machine then
+        downloads that once, and each agent only what its base has changed."""
         if not (self.uses_git and self.scenario.depth):
             return None
         self.create_empty_repository()
-        options = [f"--depth={self.scenario.depth}", "--filter=blob:none"]
+        # Later fetches keep the filter, and a checkout then gets each blob whole, not as a delta.
+        options = [f"--depth={self.scenario.depth}"]
+        options += ["--filter=blob:none"] if self.profile else []
         self.fetch_commit(self.plan.bases[-1], options)
         return self.workspace
 
