@@ -100,6 +100,10 @@ Slow owners then timed out, and most pieces were built twice anyway. Now a voter
 The target of 10 ms is missed. Each of three voters cuts the same intervals for a third of the agents, and their idle cost is 2.5 ms of it. Cuts have 16% of the samples, builds 16% and deflate 10%.
 One voter's storm has no single cost but the key exchange. An edge still copies every piece, with as many connections.
 
+**Beside nginx.** One voter served a first storm of 300 such agents, each with one connection, 6.1 requests and 464 KB. nginx 1.22 served 300 `curl` processes six cached files of that total, with TLS 1.3, AES-128-GCM and P-384.
+In three alternating pairs at a load average near 200, the voter took 21.0, 21.8 and 23.3 ms an agent, and nginx 4.0, 3.8 and 4.0: **5.5 times**. nginx checks no token, reads no ref and builds nothing.
+The 8 ms of [a repeated storm](tree-bundles.md#results), from another run, would be twice nginx.
+
 **A merge ten times the cache.** `full`, whose merge has 96 MB of pieces, with 24 whole-tree agents and one voter, in two alternating pairs. The ratio is 0.85 to 1.15, against a target of 1.3.
 
 | `cache.slices` | First storm, with the builds | Repeated |

@@ -89,5 +89,35 @@ The first row fell from 2.25 to 1.99 and 2.14 in two runs, which is near the noi
 
 These runs did not alternate, and the four cores bound all of them, so they show CPU cost and no link. The factor over Git is 7 to 15, and 4 for PostgreSQL's empty machines, against a target of 5.
 
+## A site alone, and a limited link
+The same histories and steps, with fc471523, a declared site and no `weir.peerNetwork`. The server, the 16 agents and the network emulator shared three cores, at a load average of 130 to 300.
+*Far* is one link of 100 Mbit/s and 80 ms for the whole site. The storms had no observer. Each cell is one run, and no job failed. The node's debug log gave the requests for each piece; inlined pieces are not counted.
+
+| Traffic | Node | Pieces sent / distinct | Nodes over distinct content |
+|---|---|---|---|
+| Generated: moving trunk | Near | 434 / 113: **3.8** | 7.6 |
+| | Far | 169 / 169 | 2.2 |
+| PostgreSQL: moving trunk | Near | 2,084 / 602: **3.5** | 12.3 |
+| | Far | 632 / 632 | 3.0 |
+| Generated: old bases | Far | 109 / 109 | 1.3 |
+| PostgreSQL: old bases | Far | 191 / 191 | 2.6 |
+| PostgreSQL: empty machines | Far | 345 / 345 | 0.7 |
+
+Near the node no host served another, since 2.7 syncs a second are no storm. I left that threshold: the node sent at most 3.5 MB/s, and p99 was 0.5 s, so sharing would have relieved nothing.
+
+| Far: p99, s; MB over the link | Weir | Git, no delta search | Git, `pack.window=10` | The faster Git / Weir |
+|---|---|---|---|---|
+| Generated: moving trunk | 1.9; 37 for 90 jobs | Not run | 10.7; 113 for 59 | 5.5 |
+| Generated: old bases | 6.9; 25 | Not run | 52.8; 313 | 7.7 |
+| PostgreSQL: moving trunk | 2.0; 8 for 92 jobs | 14.9; 326 for 63, filtered | 15.2; 30 for 54 | 7.5 |
+| PostgreSQL: old bases | 3.3; 3.3 | 19.8; 212 | 19.1; 19 | 5.8 |
+| PostgreSQL: empty machines | 8.6; 52 | 45.9; 544 | 55.2; 543 | 5.3 |
+
+**The cores bind Git wherever its bytes are few.** The link needs 1.5 s for its 19 MB of old bases, so with a machine for each agent that factor would be lower, and perhaps below 5. Only for empty machines does the link bind it: 43.5 s of 45.9.
+Weir's 52 MB need 4.1 s there.
+
+**The benchmark had handicapped Git.** The delta search first saved nothing: 210 MB for old bases, where a plain shallow fetch takes 1.2 MB an agent. The agents had inherited `blob:none` from the repository that they copy, and so fetched each blob whole.
+Whole-tree agents now have no filter. Without a delta search that changed nothing: 19.7 s and 212 MB before. The loopback runs above had that filter. Repeated without it, PostgreSQL's trunk took 8.0 s at p99, and 14.2 s with the search, against Weir's 0.48 s.
+
 ## Not measured
-Limited links, profiles, and more than 16 agents.
+Generated empty machines on a limited link, profiles, and more than 16 agents.

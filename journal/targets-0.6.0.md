@@ -40,14 +40,14 @@ The agents that measure the nodes' CPU time are simulated clients of real nodes.
 
 | Target | Measured | Result |
 |---|---|---|
-| 10 ms of server CPU time for a profile agent, or 1.5 times nginx | [3,000 agents, three voters and 9,000 watchers: 16 to 19 ms in first storms, and 11 and 12 in repeated ones](studio-storm.md#with-bundles-on-ten-cores), of which 2 to 3 are the idle cost. [One voter without watchers: 20, and 7.6 and 8.2](tree-bundles.md#results). nginx was not run beside them | **Missed**: libcrypto has a third, with P-384, and each voter cuts the short intervals, most of which have one reader |
+| 10 ms of server CPU time for a profile agent, or 1.5 times nginx | [3,000 agents, three voters and 9,000 watchers: 16 to 19 ms in first storms, and 11 and 12 in repeated ones](studio-storm.md#with-bundles-on-ten-cores), of which 2 to 3 are the idle cost. [One voter without watchers: 20, and 7.6 and 8.2](tree-bundles.md#results). [One voter's first storm is 5.5 times nginx's 4 ms](bundles.md#the-nodes-cost-measured-again) | **Missed**: libcrypto has a third, with P-384, and each voter cuts the short intervals, most of which have one reader |
 | 3,000 such agents beside 9,000 watchers: p99 of 5 s | [13.5 to 16.5 s with simulated agents on ten cores, and 3.8 s for an eighth of them on an eighth of the voters' cores](studio-storm.md#with-bundles-on-ten-cores), once | **Missed** on ten cores, where the simulated agents' five bind. The voters need 2.3 s of 24 cores |
 | A merge ten times the memory caches: 1.3 times the CPU time | [0.85 to 1.15 times](bundles.md#the-nodes-cost-measured-again). The page cache was not bounded | Met |
 | An agent's bytes within 1.2 times the direct difference at p50, on all traffic | [0.76 to 1.08 with 16 agents](hard-traffic.md#sixteen-agents). Alone on PostgreSQL, [1.27 from a base of 30 commits, and at most 1.07 otherwise](hard-traffic.md#postgresql) | **Missed** for that move: its commits, and the ids of intermediate versions. Met for the others |
-| Nodes send each piece 1.2 times to a site with peers, under a moving trunk | [31.7 MB for 33.4 MB of distinct pieces](hard-traffic.md#sixteen-agents), with `weir.peerNetwork` | Met with that setting. Not counted with a site alone |
-| Nodes send at most twice the distinct content | [A moving trunk: 2.1 and 4.3 times. Empty machines: 0.9 and 0.7](hard-traffic.md#sixteen-agents). With a site alone, 5.7 and 3.3 | Met for empty machines with `weir.peerNetwork`. Otherwise **missed**: content is in several pieces, and a site's hosts near an idle node share only in a burst |
-| p99 5 times as fast as Git on each kind of traffic | [A moving trunk: 15 and 10 times. Empty machines: 7 and 4](hard-traffic.md#sixteen-agents), on four cores and loopback | **Missed** for PostgreSQL's empty machines, where the cores bind; met in three. Not run for old bases, or on limited links |
-| 200 followers within 1.5 times the floor without a download | [3.0 s at p99](storm-table.md#with-direct-io-larger-tls-writes-and-a-new-order-of-admission), once, where the floor with its download takes 3.6 s | Not judged: the floor has no such mode. The estimate was 2.5 s |
+| Nodes send each piece 1.2 times to a site with peers, under a moving trunk | [31.7 MB for 33.4 MB of distinct pieces](hard-traffic.md#sixteen-agents), with `weir.peerNetwork`. With a site alone, [1.00 times behind a far link, and 3.5 and 3.8 near the node](hard-traffic.md#a-site-alone-and-a-limited-link) | Met with that setting, and for a far site. **Missed** near an idle node, by choice: it sent 3.5 MB/s, and its hosts share only in a burst |
+| Nodes send at most twice the distinct content | [A moving trunk: 2.1 and 4.3 times. Empty machines: 0.9 and 0.7](hard-traffic.md#sixteen-agents). With a site alone near the node, 5.7 to 12.3 and 3.3; [far from it, 2.2 to 3.0 and 0.7](hard-traffic.md#a-site-alone-and-a-limited-link) | Met for empty machines with `weir.peerNetwork` or a far link. Otherwise **missed**: content is in several pieces, and a site's hosts near an idle node share only in a burst |
+| p99 5 times as fast as Git on each kind of traffic | [A moving trunk: 15 and 10 times. Empty machines: 7 and 4](hard-traffic.md#sixteen-agents), on four cores and loopback. Behind 100 Mbit/s and 80 ms, [the trunk 5.5 and 7.5 times, old bases 7.7 and 5.8, PostgreSQL's empty machines 5.3](hard-traffic.md#a-site-alone-and-a-limited-link), once each | Met on the limited link, but three shared cores bind Git there, except for empty machines. **Missed** on loopback for PostgreSQL's empty machines, where the cores bind |
+| 200 followers within 1.5 times the floor without a download | [3.0 s at p99](storm-table.md#with-direct-io-larger-tls-writes-and-a-new-order-of-admission), once, where the floor with its download takes 3.6 s | Not judged: [the floor's mode for it](storm-floor.md#without-a-download) came later. The estimate was 2.5 s |
 | 8,500 watchers on 0.3 cores, none refused | [0.21 and 0.22 cores, and none closed](admission.md#measured); 0.53 with pushes | Met while idle |
 | 80 ms of server CPU time for a shallow agent of stock Git | [99 and 84 ms in first storms, and 70 in a repeated one](bundles.md#the-nodes-cost-measured-again) | **Missed** in a first storm: the SHA-1 and the cipher of 31 MB |
 | A lone small sync and `git blame` no slower than in 0.5.0 | [0.84 and 0.96 times](against-0.5.0.md#small-syncs-blame-and-cold-clones) | Met |
