@@ -65,17 +65,19 @@ Real programs on an emulated network: an office is 80 ms away, behind 100 Mbit/s
 | Target | Measured | Result |
 |---|---|---|
 | Copies across the link for one asset, a restart and a cold edge: 1.2, 1.5 and 2 | 1.04, 1.05 and 1.19 | Met |
-| The morning within 1.3 times a local network | 0.79 to 1.47 times in four pairs; 30 KB cross the link | Undecided: the noise exceeds the margin |
+| The morning within 1.3 times a local network | [1.03 times (0.94 to 1.15) in eight pairs of 16 syncs](offices.md#the-morning); 23 KB cross the link. A lone sync adds one round trip: 0.31 against 0.22 s from a month, 0.18 against 0.10 s from a day | Met for the office. A lone sync misses the ratio by its barrier |
 | Round trips of a submit, a push and a lock: 3, 3 and 2 | Slopes of 3.1 and 3.6; 2.1 and 2.2; 2.3 and 2.1. [The edge's log](few-steps.md#measured) has 3, 2 and 2 requests | Met, within the noise of the slopes |
-| A submit with voters 40, 110 and 150 ms apart: 1 s | 1.02, 1.00 and 1.46 s at the three sites | **Missed**: each barrier of the far site takes 110 ms. Not traced |
+| A submit with voters 40, 110 and 150 ms apart: 1 s | 0.91, 0.93 and 1.38 s at the three sites; 1.02, 1.00 and 1.46 s in an earlier run | **Missed** at the far site: [its trace](degraded-voters.md#a-submit-across-three-sites) has 1.24 s of round trips, in three barriers and two commits |
 | The same with the middle one down: 2 s | 1.74 s | Met |
 | A submit with fsyncs of 20 ms: 0.6 s | 0.36 s, and 0.58 s at most | Met |
-| A ref read with fsyncs of 1 s: 0.1 s | [0.11 s with the client's start](resume.md#ref-reads-under-1-s-syncs). Under 20 operations a second, 170 of 346 failed | **Missed** under writes: a read waits for the staged entries |
-| A sync with one faulty voter: 1 s more | 0.4 to 1.2 s against 0.06, and 2.1 s with fsyncs of 2 s | **Missed** with those fsyncs, and narrowly with a starved voter. Not traced |
-| A submit with one faulty voter: 1 s more | 1.0 to 4.0 s against 0.14, and up to 12.6 s on the queue's voter | **Missed**: noticing a degraded voter takes about 10 s, and submits are not hedged |
+| A ref read with fsyncs of 1 s: 0.1 s | [0.11 s with the client's start](resume.md#ref-reads-under-1-s-syncs). Under 20 operations a second, [none fails, and the median is 1.2 to 2.3 s](degraded-voters.md#measured) | **Missed** under writes: a read waits for the syncs that publish the staged entries |
+| A sync with one faulty voter: 1 s more | [The slowest](degraded-voters.md#measured), against a median of 0.05 s: 0.4 to 1.0 s with fsyncs of 0.2 s, loss or flapping; 1.0 to 1.9 s when starved; with fsyncs of 2 s, 2.1 to 2.8 s in the first 8 s and under 0.7 s later | **Missed** when starved, and until a very slow disk is noticed: a first request is hedged after 2 s |
+| A submit with one faulty voter: 1 s more | [The slowest](degraded-voters.md#measured), against a median of 0.15 s: 1.0 s with loss; 2.0 s flapping; 2.3 to 5.7 s starved; 2.3 to 3.7 s with fsyncs of 0.2 s, and under 0.7 s once those are noticed; 3.3 to 9.2 s with fsyncs of 2 s | **Missed**: [a submit that has reached the faulty voter waits for it](degraded-voters.md#what-stands-in-the-way), since writes are not hedged |
 | A push of 1 GB in 92 s, and then a local download | 87 to 89 s, and 109 s while other tests shared the emulator's cores; 0.2 MB cross the link | Met |
 | A new edge serves by itself within 1.25 times its download | 1.25, 1.30 and 1.69 times, at 7.3 million objects | **Missed**: the indexes load after the last tail. Not run at 122 million |
-| The scripts of seven failures of sites pass, or stricter tests | [Four ran with their sites declared](offices.md#measured). The project's tests are `test_office_link.py`, `test_offline_reads.py`, `test_degraded_voter.py` and `test_resume.py` | Met for four; the journal has no run of the other three scripts |
+| The scripts of seven failures of sites pass, or stricter tests | [All seven pass](offices.md#the-seven-scripts), with their sites declared or `resume` added | Met |
+| The fault checker runs with sites, latency and degraded nodes | The groups `sites` and `offline-office` of `test_faults.py`: a lost site, slow syncs, a starved voter, a lossy and a flapping link, and a cut-off office | Met |
+| A voter with a slow disk, link or CPU fails `/readyz` and hands on stock Git's requests | [A disk does both](offices.md#what-is-missing). A slow link hands on only writes, and a starved voter nothing | **Missed** for a link and for CPU time: those look like a distant or a busy voter |
 | `weir-server resume` loses nothing | [55 declarations under faults lost none of 1,419 updates](check-offices.md#promises) | Met |
 
 ## The Windows client
