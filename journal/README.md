@@ -22,6 +22,7 @@ later one supersedes says so at its top.
 - [The log on etcd: unconditional puts, numbered by revision](replicated-log.md)
 - [A read barrier without a sync](staged-heads.md)
 - [A small push or submit in few sequential steps](few-steps.md)
+- [What a slow voter costs, traced](degraded-voters.md)
 - [Resuming after a power loss, and one start decision](resume.md)
 - [A parallel import, and a backup that reads less](import.md)
 - [The replicated state: one copy-on-write sorted map](replicated-state.md)

@@ -32,7 +32,7 @@ Of 26,557 reads none was stale, of 1,419 acknowledged updates none was lost, and
 | Delay | [An edge followed a paused voter](bugs/edge-follows-paused-voter.md) | | |
 
 Both tests of `resume` fail on the earlier build. A test of the waiting submit that delayed only the server's syncs passed on the earlier build too, since a voter needs no receipt of its own.
-With etcd paused, it would depend on the degradation being noticed within 10 s. So the fix has only its measurement.
+With etcd paused, it would depend on the degradation being noticed within 10 s. So the fix had only its measurement, [until later](degraded-voters.md#tests).
 
 ## Leads that were not tried
 

@@ -125,11 +125,47 @@ Measured again with the fixes of [the independent test](check-offices.md), on fo
 | The colleague's download | Local | 2.3 to 4.3 s; 0.2 MB cross the link | Met |
 | A new edge on 1 Gbit/s: 120,000 commits, 7.3 million objects, 892 MB | 1.25 times 7.1 s | 8.9, 9.2 and 12.0 s: 1.25, 1.30 and 1.69 | Missed narrowly: the indexes are loaded after the last tail has arrived, in 3 CPU-seconds. Not run at 122 million objects |
 
-Two figures are for a faulty follower and a faulty leader, for 15 s each.
+Two figures are for a faulty follower and a faulty leader, for 15 s each. The rows for faulty voters, slow syncs and three sites were [traced and measured again later](degraded-voters.md), which corrects the causes that this section gives. [The morning](#the-morning) was decided later too.
 
 **A submit and a degraded voter.** It takes two slow syncs, 2 s of persistence and a round of the other voters to call a voter degraded, which is about 10 s with syncs of 2 s. Submits that reach it before then wait that long.
 They had waited for 20.4 to 21.9 s in four faults, since nothing ended a call in progress. Also pausing that voter's keepalives gained nothing (10.5 to 12.5 s), and was dropped.
 A voter that runs for 10 ms in every 200 stays below the limit of 200 ms, so by reading it is never degraded. The target needs a hedged submit: after a second, send the same nonce to the next voter. That was not built.
+
+## The morning
+Pairs of whole runs could not decide it: 16 syncs on three or four shared cores take 2.5 to 3.5 s, and follow the machine's load. So one cluster ran the morning once, with its requests counted, and then alternated the link's latency under copies of the same workspaces.
+
+The first morning took 2.7 s at the median, and 23 KB crossed the link. The voters got no request for content. The 16 syncs made 296 requests to the edge, of which 40 took a barrier: one for the refs of each, and 24 checks of reachability.
+A barrier costs one round trip, or two behind one in progress.
+
+| Median sync, on three cores at a load average of about 200 | No latency | 80 ms | Ratios of the pairs |
+|---|---|---|---|
+| 16 at once, 8 pairs | 2.82 s | 2.84 s | 1.03 (0.94 to 1.15) |
+| One, from a base of 30 days, 6 pairs | 0.22 s | 0.31 s | 1.23 to 1.60 |
+| One, from a base of a day, 6 pairs | 0.10 s | 0.18 s | 1.55 to 2.22 |
+
+The edge had built its bundles before those pairs. The link adds a constant 0.08 to 0.1 s to a lone sync, so the target holds for any that takes a third of a second. That round trip is the barrier without which refs could be stale.
+
+## The seven scripts
+The scripts that first showed the failures of 0.5.0 all pass, with their own router and limits. Their set-up gained the declaration of the sites, `--offline-reads` for the cut-off edge, and `resume` after the power loss. Each ran before and after [the changes for slow voters](degraded-voters.md).
+
+| Scenario, and its limit | Both runs | The project's test |
+|---|---|---|
+| A cut-off edge serves a cached blob | In 0.1 s. Refs and writes are refused within 5 s | `test_a_cut_off_office_reads_its_content_and_refuses_the_rest`, which also checks the bytes and the refusals |
+| A pull of 1,500 files through the edge, within 5 s and three times a voter's | 1.9 and 1.5 s, against 2.1 s | `test_the_bases_of_a_thin_pack_are_filled_together`: under 25 requests for 500 bases |
+| The edge restarts under 16 syncs: 3 copies | 0.8, counted from 2 s after the push | `test_clients_wait_for_their_edge_while_it_restarts`: 1.5 copies |
+| The same with a cold edge: 11 copies, with its history | 4.5 and 7.8 | `test_an_edge_that_loads_history_shares_what_it_reads_through`: 1.2 copies |
+| A fetch of 200 MiB inside the main site: 20 MiB across the offices' links | 0 | `test_the_main_site_does_not_fill_through_an_office`: 1 MB of 26 |
+| 16 users and 8 assets: 1.5 copies | 1.2 and 1.1 | `test_a_slow_fill_is_not_hedged_across_the_link`: 1.2 copies |
+| A power loss with one dead voter: refs within 45 s | After 1.2 and 1.3 s | `test_a_majority_resumes_with_every_push`, which checks each push, with three and five voters |
+| Syncs of 1 s on the first voter: a median submit of 3 s | 0.09 and 0.11 s | `test_degraded_voter.py` asserts where submits land, and no time. Only the fault group `sites` delays etcd's syncs too |
+
+## What is missing
+Each requirement of this work was compared with the programs and their tests. These are absent, or partial:
+
+- A voter with a slow link stays ready and serves reads itself, since it looks like a distant site. One that lacks CPU time is not degraded at all, and only passes on the submit queue.
+- A voter whose syncs take seconds forwards stock Git's requests only after their token's check, [which waits for its disk](degraded-voters.md#what-stands-in-the-way).
+- A request takes one barrier, but a small submit is three requests and two log entries.
+- Some checks of a voter's start [are outside `decide_start`](resume.md#decide_start), and its simulation has no recoveries.
 
 ## Not done
 - Stock Git's fetches through a loading edge are not shared: they depend on refs.
