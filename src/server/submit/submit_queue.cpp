@@ -102,20 +102,24 @@ size_t SubmitQueue::land_batch(Repository& repository, const Batch& batch) {
     set_hold_(hold);
   };
   int hold_count = 0;
+  const auto release_hold = [&] {
+    if (hold_count > 0) {
+      set_hold({});
+    }
+  };
   try {
     const Clock::time_point start_time = Clock::now();
     for (int failure_count = 0;; ++failure_count) {
       if (Entry& first = *batch.front(); first.should_leave()) {
         first.result.reset();
         first.error = nullptr;
+        release_hold();
         return 1;
       }
       const Clock::time_point attempt_time = Clock::now();
       if (const size_t count =
               try_land_batch(repository, batch, failure_count >= kMaxInexactFenceCount)) {
-        if (hold_count > 0) {
-          set_hold({});
-        }
+        release_hold();
         return count;
       }
       repeated_batch_count_.Increment();
