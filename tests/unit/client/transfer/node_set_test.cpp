@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <future>
 #include <map>
 #include <set>
@@ -108,6 +109,21 @@ TEST(NodeSetTest, AnOwnerIsReplacedAfterAFailureButNotAfterARefusal) {
   EXPECT_NE(nodes.acquire_owner(5, {owner}), owner);
   nodes.mark_unhealthy(owner, std::chrono::hours(1));
   EXPECT_NE(nodes.acquire_owner(5, {}), owner);
+}
+
+TEST(NodeSetTest, ClientsWithDifferentOrdersLoadsAndRefusalsAgreeOnTheOwner) {
+  std::vector<std::string> urls = {"a", "b", "c"};
+  std::set<std::string> owner_urls;
+  do {
+    NodeSet nodes;
+    nodes.add_nodes(urls);
+    for (int count = 0; count < 20; ++count) {
+      nodes.acquire(5, {0, 1});
+    }
+    nodes.mark_overloaded(0, std::chrono::hours(1));
+    owner_urls.insert(nodes.get_url(nodes.acquire_owner(5, {}).value()));
+  } while (std::next_permutation(urls.begin(), urls.end()));
+  EXPECT_EQ(owner_urls.size(), 1);
 }
 
 TEST(NodeSetTest, FarNodesAreUsedOnlyWhileNearOnesAreUnhealthy) {
