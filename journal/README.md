@@ -111,6 +111,7 @@ later one supersedes says so at its top.
 - [The sparse index as the default](sparse-index.md)
 - [A sparse index that an older Git cannot damage](safe-sparse-index.md)
 - [Editing without Git](editing-without-git.md)
+- [Flushes of `weir revert` and `submit -m`](revert-flush.md)
 - [Cached opens in a mount](cached-opens.md)
 - [Submodules by general rules](submodules.md)
 

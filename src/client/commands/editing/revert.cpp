@@ -261,10 +261,11 @@ class Reverter {
     }
     fetch_versions(versions);
     const ExportedFiles exported(repository_, versions);
-    CopyWriter writer(repository_.get_directory());
+    const CopiesByPath copies = CopyWriter(repository_.get_directory())
+                                    .adopt_files(exported.get_root(), exported.get_paths());
     for (RevertedFile& file : files) {
-      if (versions.contains(file.path)) {
-        file.copies.push_back(writer.adopt_file(file.path, exported.get_location(file.path)));
+      if (copies.contains(file.path)) {
+        file.copies.push_back(copies.at(file.path));
       }
     }
   }
@@ -285,15 +286,15 @@ class Reverter {
                  ? std::optional(record->get_version())
                  : std::nullopt;
     });
-    CopyWriter working_writer(repository_.get_directory());
+    const CopiesByPath copies =
+        CopyWriter(repository_.get_directory()).move_files(tree_.root, paths_);
     for (RevertedFile& file : files) {
-      const std::optional<RevertedCopy> copy = working_writer.move_file(tree_.root, file.path);
-      if (copy) {
-        file.copies.push_back(*copy);
+      if (copies.contains(file.path)) {
+        file.copies.push_back(copies.at(file.path));
       }
       if (!base_versions_.at(file.path)) {
         file.change = RevertedChange::addition;
-      } else if (!copy) {
+      } else if (!copies.contains(file.path)) {
         file.change = RevertedChange::deletion;
       }
     }
@@ -328,14 +329,9 @@ class Reverter {
       });
       try_remove_empty_directory(root / path);
     }
-    std::vector<std::string> occupied_paths(paths.size());
-    run_syncs(paths.size(), [&](size_t index) {
-      const std::string& path = paths[index];
-      if (!install_file(tree_.root, path, exported.get_location(path), SourceUse::consume)) {
-        occupied_paths[index] = path;
-      }
-    });
-    std::erase(occupied_paths, "");
+    const std::vector<std::string> occupied_paths = install_files(
+        repository_.get_directory(), tree_.root, paths,
+        [&](const std::string& path) { return exported.get_location(path); }, SourceUse::consume);
     if (!occupied_paths.empty()) {
       fetcher_.get_progress().warn("these were saved during the revert, and were kept:" +
                                    format_list(occupied_paths));
@@ -395,7 +391,7 @@ std::vector<RestoredFile> restore_files(LocalRepository& repository, ObjectFetch
   RevertMarker earlier_marker = recover_revert_marker(directory);
   const std::vector<RevertedCopy> copies = list_reverted_copies(directory);
   RevertMarker marker;
-  std::map<std::string, RevertedCopy> sources;
+  CopiesByPath sources;
   for (const RevertedCopy& copy : copies) {
     const uint64_t earlier_limit = earlier_marker[copy.path];
     const uint64_t limit = earlier_limit != 0 ? earlier_limit : copies.back().number;
@@ -415,12 +411,17 @@ std::vector<RestoredFile> restore_files(LocalRepository& repository, ObjectFetch
   check_no_writer(tree, paths);
   std::vector<RestoredFile> files;
   run_under_marker(directory, selection, marker, [&] {
-    CopyWriter writer(directory);
+    const CopiesByPath replaced = CopyWriter(directory).move_files(tree.root, paths);
+    const std::vector<std::string> occupied_paths = install_files(
+        directory, tree.root, paths,
+        [&](const std::string& path) { return sources.at(path).location; }, SourceUse::keep);
+    if (!occupied_paths.empty()) {
+      throw Error(ErrorCode::conflict, "another entry is in the way of {}",
+                  quote_text(occupied_paths.front()));
+    }
     for (const auto& [path, source] : sources) {
-      files.push_back({source, writer.move_file(tree.root, path)});
-      if (!install_file(tree.root, path, source.location, SourceUse::keep)) {
-        throw Error(ErrorCode::conflict, "another entry is in the way of {}", quote_text(path));
-      }
+      files.push_back(
+          {source, replaced.contains(path) ? std::optional(replaced.at(path)) : std::nullopt});
     }
     drop_unedited_copies(repository, fetcher, marker);
   });

@@ -6,6 +6,7 @@
 
 #include "client/commands/editing/reverted_copies.h"
 #include "client/store/paths.h"
+#include "client/workspace/checkout/file_flusher.h"
 #include "platform/deferred_signals.h"
 #include "util/text.h"
 
@@ -44,11 +45,18 @@ void write_marker(const GitDirectory& directory, const RevertMarker& marker) {
 
 RevertMarker recover_revert_marker(const GitDirectory& directory) {
   RevertMarker marker = read_marker(directory);
+  if (marker.empty()) {
+    return marker;
+  }
+  const auto keys = std::views::keys(marker);
+  const std::vector<std::string> paths(keys.begin(), keys.end());
+  flush_reverted_copies(directory, paths);
   const Directory root = Directory::open_root(directory.work_tree);
   CopyWriter writer(directory);
-  for (const std::string& path : std::views::keys(marker)) {
+  for (const std::string& path : paths) {
     writer.recover_temporary_files(root, path);
   }
+  flush_paths(root, paths, directory.git_dir);
   return marker;
 }
 

@@ -25,6 +25,7 @@ class ExportedFiles {
   ~ExportedFiles() { try_remove_tree(root_); }
 
   const std::vector<std::string>& get_paths() const { return paths_; }
+  const Path& get_root() const { return root_; }
   Path get_location(const std::string& path) const { return root_ / path; }
 
  private:

@@ -32,6 +32,14 @@ uint64_t get_tolerated_bytes(size_t change_count) {
                   change_count * kSyncCostBytes);
 }
 
+bool are_on_device(const Directory& root, std::span<const std::string_view> prefixes,
+                   uint64_t device) {
+  return std::ranges::all_of(prefixes, [&](std::string_view prefix) {
+    const std::optional<Directory> directory = root.open_below(prefix);
+    return !directory || directory->get_status(".").value().id.device == device;
+  });
+}
+
 }  // namespace
 
 FileFlusher::FileFlusher(const Directory& root, std::span<const FileChange> changes,
@@ -105,6 +113,36 @@ void FileFlusher::sync_separately() const {
 
   // A file that was overwritten in place is reachable as durably as it was before.
   root_.sync_below(list_ancestors(changes_, std::not_fn(&FileChange::is_rewritten)));
+}
+
+void flush_paths(const Directory& root, std::span<const std::string> paths, const Path& git_dir) {
+  struct Entry {
+    std::string_view path;
+    std::string_view get_path() const { return path; }
+  };
+  std::vector<Entry> entries;
+  entries.reserve(paths.size());
+  for (const std::string& path : paths) {
+    entries.push_back({path});
+  }
+  const auto prefixes = list_ancestors(std::span(entries), [](const Entry&) { return true; });
+  if (get_system_capabilities().can_sync_file_system &&
+      paths.size() > kMaxSeparatelySyncedChanges &&
+      read_dirty_bytes() <= get_tolerated_bytes(paths.size()) &&
+      are_on_device(root, prefixes,
+                    Directory::open_root(git_dir).get_status(".").value().id.device)) {
+    root.sync_file_system();
+    return;
+  }
+  run_syncs(paths.size(), [&](size_t index) {
+    const std::optional<Directory> parent = root.open_below(get_parent_prefix(paths[index]));
+    const std::string name(get_base_name(paths[index]));
+    const auto status = parent ? parent->get_status(name.c_str()) : std::nullopt;
+    if (status && status->is_regular_file() && parent->is_readable(name.c_str())) {
+      parent->sync_file(name.c_str());
+    }
+  });
+  root.sync_below(prefixes);
 }
 
 }  // namespace weir::client

@@ -50,4 +50,9 @@ class FileFlusher {
   std::optional<PeriodicTask> writeback_;
 };
 
+// Makes the files at `paths` below `root`, and the entries of their directories up to `root`,
+// durable by the same rule. A path may be absent, and a file that cannot be opened is skipped. The
+// sync of a mount would not reach its daemon, so only the file system of `git_dir` is synced whole.
+void flush_paths(const Directory& root, std::span<const std::string> paths, const Path& git_dir);
+
 }  // namespace weir::client
