@@ -38,6 +38,18 @@ All were reproduced, and are fixed. None lost data.
 - `resume` and `recover` on a running voter, an edge, and a wrong data directory. Backup commands on the wrong directory, snapshot or name.
 - `edit`, `submit -m`, `revert --restore` and `undo` are linear from 5,000 to 20,000 files.
 
+## `resume` and `recover` on a stopped cluster
+
+About 35 runs on three voters and an edge: missing, repeated, abbreviated, negated and conflicting options, an absent configuration, an edge, a running node, and wrong data directories. None lost a push, nor did a second and a third recovery of one voter.
+
+| Trigger | Find |
+|---|---|
+| `recover` on an edge, and with an absent or empty data directory | One message for the three causes. Each now has its own |
+| `data_directory` is that of another node, which runs | The error told the operator to stop the wrong node. It now names the directory |
+| `data_directory` is that of another stopped voter, or of an edge | Left: `recover` accepts it under the configured name, and prints what it has. A refusal would also hit a clone whose voters have new names |
+| A second `recover` | Left: it replaces `etcd.before-recovery`. The state has every entry that the first run could replay |
+| `recover` of a second voter while the first recovered one is stopped | It cannot know, and succeeds. The manual says that the later recovery stops the earlier. While the first runs, it refuses |
+
 ## Against 0.5.0
 
 | Compared | Result |
@@ -50,9 +62,9 @@ All were reproduced, and are fixed. None lost data.
 
 ## Left
 
-- `revert` and `revert --restore` flush each file and its directories, and Git flushes each blob of `submit -m`. On the shared disk, 5,000 files took 40, 77 and 25 s, against under 2 s on tmpfs. Flushing in batches would change the order that the tests of kills have checked.
+- Git flushes each blob of `submit -m`: 5,000 files took 25 s on the shared disk, and under 2 s on tmpfs. A revert [now flushes in batches](revert-flush.md).
 - With a commit hook and other staged files, `submit -m` passes each path to `git commit --only`. It took 0.4 s of user time for 5,000 files, and 4.8 s for 20,000.
 - `weir edit DIRECTORY` refuses a directory that is not on the disk, and says to name its files. `weir edit --new new/` locks a file called `new`.
 - A node ignores an unknown query parameter, so `?profil=art` gives the whole archive. `HEAD` on `raw` answers 404.
 
-Not tried: any of this on Windows; `resume` and `recover` on a stopped cluster, which their own tests cover; a restore with damaged records.
+Not tried: any of this on Windows; a restore with damaged records.

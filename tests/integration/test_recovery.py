@@ -373,6 +373,37 @@ def test_a_recovery_requires_its_kind(start_cluster):
     assert not (voter.data_dir / "etcd.before-recovery").exists()
 
 
+def test_a_recovery_names_the_cause_of_its_refusal(start_cluster, tmp_path):
+    cluster = start_cluster(voters=1, edges=1)
+    [voter], [edge] = cluster.voters, cluster.edges
+    name = cluster.create_repository()
+    tip = push_change(voter.get_repository_url(name), MAIN, b"content")[0].id
+
+    def get_refusal(node, exit_code, *arguments):
+        result = run_recover(node, "--accept-data-loss", "--replace", *arguments)
+        assert result.returncode == exit_code, result.stderr
+        return result.stderr
+
+    assert f"'{voter.data_dir}' is running" in get_refusal(voter, 1)
+    edge.stop()
+    voter.stop()
+    assert "is an edge" in get_refusal(edge, 2)
+    assert "--clone excludes --replace" in get_refusal(voter, 2, "--clone")
+    assert "--config" in get_refusal(voter, 2, "--config", edge.config)
+    moved_directory = voter.data_dir.rename(tmp_path / "moved")
+    assert "is not an existing directory" in get_refusal(voter, 2)
+    voter.data_dir.mkdir()
+    assert "has no replicated state" in get_refusal(voter, 2)
+    voter.data_dir.rmdir()
+    moved_directory.rename(voter.data_dir)
+    assert not (voter.data_dir / "etcd.before-recovery").exists()
+
+    for _ in range(2):
+        assert run_recover(voter, "--accept-data-loss", "--replace").returncode == 0
+    voter.start()
+    assert wait_until(lambda: read_ref(voter, name, MAIN), "the voter answers") == tip
+
+
 def test_a_voter_that_an_earlier_release_has_suspended_stays_stopped(start_cluster):
     cluster = start_cluster(voters=1)
     [voter], name = cluster.voters, cluster.create_repository()

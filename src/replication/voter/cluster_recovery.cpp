@@ -14,6 +14,7 @@
 #include "replication/rejoin/position_file.h"
 #include "replication/state/snapshot.h"
 #include "replication/voter/start_checks.h"
+#include "util/text.h"
 
 namespace weir::replication {
 namespace {
@@ -23,13 +24,22 @@ constexpr std::chrono::seconds kEtcdStartTimeout{60};
 constexpr int64_t kMaxRecoveryNumberFromClock = int64_t{1} << 31;
 
 File lock_stopped_voter(const ReplicaOptions& options) {
-  if (options.self.role != Role::voter || !std::filesystem::exists(get_state_directory(options))) {
-    throw Error(ErrorCode::invalid_input, "node {} is not a voter with replicated state in {}",
-                options.self.name, options.data_directory.string());
+  if (options.self.role != Role::voter) {
+    throw Error(ErrorCode::invalid_input, "node {} is an edge; only a voter can be recovered",
+                options.self.name);
+  }
+  if (!std::filesystem::exists(get_state_directory(options))) {
+    throw Error(ErrorCode::invalid_input,
+                "data_directory {} of voter {} {}; check the path and its mount, or recover "
+                "another voter",
+                quote_text(options.data_directory.string()), options.self.name,
+                is_directory(options.data_directory) ? "has no replicated state"
+                                                     : "is not an existing directory");
   }
   std::optional<File> lock = try_lock_etcd_directory(options);
   if (!lock) {
-    throw Error(ErrorCode::conflict, "node {} is running; stop it first", options.self.name);
+    throw Error(ErrorCode::conflict, "the node with data_directory {} is running; stop it first",
+                quote_text(options.data_directory.string()));
   }
   return std::move(*lock);
 }
