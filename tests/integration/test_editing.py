@@ -152,6 +152,23 @@ def test_submit_names_a_repository_that_it_leaves_out(origin, workspace, paths):
     assert list_last_changes(origin) == ["A\tart/new/plain"]
 
 
+def test_detached_head_is_refused_with_a_remedy(origin, workspace):
+    workspace.run("checkout", "--detach")
+    save(workspace, {HERO: "v2"})
+    for arguments in (["submit", "-m", "Text"], ["undo", "HEAD"]):
+        error = get_error(workspace, 2, *arguments)
+        assert "HEAD follows no branch" in error and "'weir sync main'" in error
+    assert workspace.get_git_status() == [f" M {HERO}"]
+
+
+def test_submit_in_an_empty_repository_names_the_first_commit(origin):
+    workspace = origin.clone()
+    save(workspace, {HERO: "v1"})
+    error = get_error(workspace, 2, "submit", "-m", "Text")
+    assert "has no commits" in error and "'git commit'" in error
+    assert workspace.get_git_status() == [f"?? {HERO}"]
+
+
 def test_submit_beside_a_locked_new_file_is_no_success(workspace):
     workspace.run_weir("edit", "--new", "art/new.psd")
     save(workspace, {"art/new.psd": "new"})

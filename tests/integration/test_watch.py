@@ -32,6 +32,15 @@ def test_events_are_filtered_and_resume_on_any_node(alice, cluster, repository, 
     assert "not from this cluster" in alice.get_weir_error("watch", "--from", str(2**60))
 
 
+def test_position_file_may_be_utf16(cluster, repository, tmp_path):
+    url, position_file = cluster.get_url(repository), tmp_path / "position"
+    for branch in "ab":
+        push_change(url, f"refs/heads/{branch}", b"content")
+    first, second = read_events(url, "--from=0", "-n2")
+    position_file.write_text(f"{first['position']}\r\n", encoding="utf-16")
+    assert read_events(url, "-n1", "--position-file", position_file) == [second]
+
+
 def test_position_past_the_retention_period_is_an_error(start_cluster):
     cluster = start_cluster(voters=1, retention="1s")
     name = cluster.create_repository()

@@ -54,7 +54,7 @@ def test_clone_into_current_directory_and_default_name(origin, repository, tmp_p
     [
         (["--branch", "nonesuch"], 4, "'nonesuch'"),
         (["--revision", "1" * 40], 4, "1" * 40),
-        (["--revision", "main"], 2, "'main'"),
+        (["--revision", "main"], 2, "'main' is not a full commit id; for a branch or a tag"),
         (["--filter", "blob:some"], 2, "blob:some"),
         (["--profile", "nonesuch"], 4, "'nonesuch'"),
         (["--sparse-file", "nonesuch.txt"], 4, "nonesuch.txt"),
