@@ -19,7 +19,7 @@ from support.editing import (
     save,
 )
 from support.fault_points import try_fault_points
-from support.programs import find_program, inject_faults, run_command
+from support.programs import find_program, inject_faults, is_sanitized, run_command
 from support.users import HERO
 from support.waiting import wait_until
 from support.workspaces import SPARSE_INDEX_ENVIRONMENT, Workspace, make_executable, make_link
@@ -356,6 +356,7 @@ def test_killed_submit_is_finished_by_its_repetition(origin, workspace):
     assert point > 0
 
 
+@pytest.mark.skipif(is_sanitized(), reason="the leak checker fails under strace")
 def test_unlock_and_submit_of_one_file_examine_no_other(origin, tmp_path):
     origin.commit({HERO: "v1", **{f"actors/{number}.uasset": "1" for number in range(50)}})
     workspace = origin.clone()
@@ -370,6 +371,7 @@ def test_unlock_and_submit_of_one_file_examine_no_other(origin, tmp_path):
         assert ".uasset" not in (tmp_path / "trace").read_text(), arguments
 
 
+@pytest.mark.skipif(is_sanitized(), reason="the leak checker fails under strace")
 def test_revert_reads_a_tree_as_often_for_many_files_as_for_one(origin, workspace, tmp_path):
     paths = [f"actors/{number}.uasset" for number in range(20)]
     workspace.commit_files(dict.fromkeys(paths, "1"))
