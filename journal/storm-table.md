@@ -540,3 +540,8 @@ The whole machines' counters, for each agent:
 4. **Followers** end after 3.0 s at p99, of which `files` is 1.2 s at the median. The floor cannot run without its download, so the target of 1.5 times that is not judged.
 5. **Without a site the tail is gone:** p99 is 4 s after the last download, against 37 s, and the plans arrive after 2.5 s against 40. The 291 GB need 168 s at 575 MB/s for each voter, so p99 is **1.24 times that, which still misses 1.2**.
    One voter sent 587 MB/s, and two that lost 5 to 7% of their time to the hypervisor sent 403 and 434. Whether their links could do more was not measured. The price of the new order is p50: 122 s against 97, or 0.58 of p99.
+
+## The released build
+**Questions.** All need 200 machines, since the agents' own cores and the voters' links bind. With three alternating pairs on one set of VMs, how near is the storm of 3,000 to its floor, and does it slow down from storm to storm?
+What does a real power loss of the tracker's voter cost at the peak? Do default workspaces, `art` and followers meet their targets with this build, and what is Git's time on the same machines?
+And how long does the studio's storm of 3,000 profile agents take beside 9,000 watchers? Ten cores cannot even hold its simulated clients.
