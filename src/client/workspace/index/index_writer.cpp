@@ -51,6 +51,14 @@ class IndexBody {
     Encoder table(offset_table_);
     table.write_fixed(kOffsetTableVersion);
     const std::span<const IndexRecord> records = index_.records;
+    if (index_.format.compresses_paths) {
+      // Growing the buffer would fault in and copy about twice its final size.
+      size_t plain_bytes = 0;
+      for (const IndexRecord& record : records) {
+        plain_bytes += record.get_bytes().size();
+      }
+      compressed_records_.reserve(plain_bytes);
+    }
     for (size_t start = 0; start < records.size(); start += kRecordsPerBlock) {
       const auto block = records.subspan(start, std::min(kRecordsPerBlock, records.size() - start));
       table.write_fixed<uint32_t>(size_);
