@@ -61,6 +61,11 @@ Alternating runs, in CPU-seconds:
 
 **The gain is 5% at most, and these runs do not prove it.** The counts are certain: 40,000 fewer system calls, 25,000 page faults in place of 30,000, and 112 MB resident in place of 131. The cached ratio misses 1.5.
 What stands in the way is the first table: about 0.45 s for the status calls, the lease, the directories and the stored pieces, each of which a promise needs, and as much user time in which no function has 3% of the sync.
+
+**On reserved cores the ratio is the same.** `bench/run fleet one-agent --agent-workspaces --force --runs 4`, with cached trees on ext4 with a journal, on a loop device in memory. Ten cores ran nothing else, and shared their caches with builds and tests.
+Weir took 2.46, 2.60, 2.31 and 2.33 CPU-seconds, and the floor 1.52, 1.48, 1.44 and 1.35: **1.67 times** (1.60 to 1.76). Both are a third above the table, so the other cores' load, or the journal, matters more than whether the cores are shared.
+Weir had 103 MB resident, and wrote 687 MB.
+
 After the last byte, the pass takes 0.53 to 0.65 s, as long as all of the floor's work before its flush. The inspection, the index and `--clean` add 0.13 s.
 
 ## Memory
@@ -87,6 +92,9 @@ Six cores, tmpfs, one voter without TLS, and `full` with `--files 150000 --commi
 The release costs page faults, since the download had reused that memory, so it starts at 16,384 files. The last row removes most of what was freed.
 `art` with `--files 150000 --commits 100 --size 12GiB` is a tree of 6.7 GB, of which a sync receives 2.8 GB. It took 338, 358 and 348 MB before, and **305, 312 and 305** after, so **300 MB is still missed**.
 Its peak is in the pass, about 120 MB above that of the run without art. By reading, most of that is the buffers of four long blobs at a time. Fewer would slow art on many cores, and were not tried. The merge of 11.1 GB was not repeated.
+
+Later, `art-4gb` with `--seed 5201 --files 125000 --commits 30` ran on ten reserved cores with its voter, on tmpfs and with TLS. The merge changes 112,500 files of 9.6 GB, one of 4 GiB. A merge of 12 GB would have exceeded the space that the test had.
+Three syncs took 10.8, 7.2 and 7.8 s, the first with the voter's builds. They used 29, 27 and 29 CPU-seconds, and **290, 312 and 292 MB** resident. `weir verify --clean` passed after each.
 
 ### Default workspaces, and the disk
 A default workspace of `full` has 292 to 300 MB, against 297 to 311 before. It keeps up to 256 MiB of deltas, so a larger merge exceeds 300 MB. It still writes 895 MB, 1.41 times the floor's: a pack must hold the base of each delta.
@@ -136,6 +144,16 @@ A lone sync of 10 files is level: 38.3 ms against 38.2, as medians of 41 alterna
 
 ## A profile of `studio`
 A merge takes 0.36 and 0.37 CPU-seconds, and a commit that changes no file 0.31 and 0.36. The target is 0.3. In a profile of 485 ms, the status of 57,725 files has 128, and the listing for `--clean` about 100.
+
+On reserved cores, with ext4's journal, it is no cheaper: 0.32 to 0.55 CPU-seconds in twelve merges, with medians of 0.41 and 0.42 for the two of `bench/run agent-sync --clone-option=--agent`, and 13 to 15 MB written.
+The kernel has two thirds of the samples. `fstatat` has 32%, and the listing for `--clean` 19%.
+
+| Alternating runs | The first merge, CPU-s | The second | Page faults |
+|---|---|---|---|
+| Before profiles had an index of version 4 (9177b363), and with it; eight pairs | 0.42; 0.47 | 0.41; 0.44 | 5,300; 9,600 |
+| With it, and with its output buffer reserved; six pairs | 0.42; 0.41 | 0.37; 0.42 | 9,600; **7,700** |
+
+So that version costs about 0.04 CPU-seconds, as far as this noise shows, and writes 7 MB less. The reserved buffer saves a fifth of the page faults, and no time that these runs can show.
 
 ## Tried, and not kept
 | Option | Measured | Why not |

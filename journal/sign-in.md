@@ -63,7 +63,16 @@ Git and the load generator shared three cores of a machine with a load average o
 
 So the aim that they do not slow pushes is not shown: here the median rose by 15%. The likely cause is those three cores. At 50 a second, one sign-in cost 11 ms of CPU on its voter, a third of it in libcrypto, 3 ms on each other
 voter, 4 to 6 ms in each etcd member, and 6 ms in the generator. That is 37 ms, or 0.55 cores at 15 a second, and more than the three cores at 150. A serving voter with a machine of its own would spend a quarter of a core.
-A sign-in takes no admission slot, and shares its log entry with any push that arrives meanwhile. The run should be repeated on an idle machine.
+A sign-in takes no admission slot, and shares its log entry with any push that arrives meanwhile.
+
+**With cores of their own, pushes are 1 to 2% slower.** `bench/run sign-in --server-cores 6 --accounts 600 --rate 15` gives the voters and etcd six cores, and Git and the generator four, with nothing else on them.
+That is the target's rate for 40 s, and not for ten minutes. Each run has about 230 pushes of each kind.
+
+| Milliseconds, in three runs | p50 | p99 |
+|---|---|---|
+| A push alone | 160, 157, 161 | 191, 191, 196 |
+| A push beside the sign-ins | 164, 160, 162 | 199, 193, 202 |
+| A sign-in | 16 | 24, 23, 22 |
 
 The route needs no token, so its requests are bounded: 512 on a node, with bodies of 128 KiB. One more evicts the request whose body has stalled longest, from 2 s on.
 

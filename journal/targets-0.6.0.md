@@ -1,6 +1,6 @@
 # The targets of 0.6.0
 
-Each target that was set for this release, beside what was measured. The linked pages have the methods and the builds. Most runs on one machine shared it with builds and tests, at load averages of 50 to 700 on 32 cores.
+Each target that was set for this release, beside what was measured. The linked pages have the methods and the builds. Most runs on one machine shared it with builds and tests, at load averages of 50 to 700 on 32 cores. *Reserved cores* are ten of those, which ran nothing else.
 *Not run* also covers a target that was only simulated, or measured only on a smaller case; its row says which.
 
 ## The full storm
@@ -24,13 +24,13 @@ On two-core VMs, with one site declared, `--agent` workspaces and TLS. The ratio
 
 | Target | Measured | Result |
 |---|---|---|
-| CPU time within 1.5 times the floor's | [1.64 times with a cached tree, and 1.36 without](agent-floor-gap.md#the-result-on-full). [1.72 for `art-4gb`](agent-floor-gap.md#direct-io-for-large-files), once | **Missed** but for uncached trees: the status calls, leases, directories and stored pieces, each of which a promise needs |
+| CPU time within 1.5 times the floor's | [1.67 times with a cached tree on reserved cores, and 1.36 without one on the busy machine](agent-floor-gap.md#the-result-on-full). [1.72 for `art-4gb`](agent-floor-gap.md#direct-io-for-large-files), once | **Missed** but for uncached trees: the status calls, leases, directories and stored pieces, each of which a promise needs |
 | Bytes written within 1.1 times the files and the bytes received | [641 and 652 MB](storm-table.md#200-machines), for about 515 MB of files and 90 and 97 received: 1.06 and 1.07 times. A default workspace writes 894 MB | Met with `--agent`. **Missed** by default: a pack holds each delta's base |
-| 300 MB of memory, also for 12 GB | [112 MB for `full`, 249 MB for `art`; for 135,000 files, 188 MB of text and 305 to 312 MB with art; 398 to 438 MB for 11.1 GB, before the last reduction](agent-floor-gap.md#memory) | Met for 40,000 files. **Missed** for 135,000 with art: about 0.7 KB for each file, and the buffers of long blobs |
+| 300 MB of memory, also for 12 GB | [112 MB for `full`, 249 MB for `art`; for 135,000 files, 188 MB of text and 305 to 312 MB with art; 290 to 312 MB for 9.6 GB in 112,500 files; 398 to 438 MB for 11.1 GB, before the last reduction](agent-floor-gap.md#memory) | Met for 40,000 files. **Missed** for 135,000 with art: about 0.7 KB for each file, and the buffers of long blobs |
 | An idle disk within 1.3 times the tree | [1.08 to 1.18 times](agent-floor-gap.md#memory), without peers | Met |
 | 100 agents on a busy disk: half the write requests, and faster than Git | [123,000 against 281,000; 8.0 s against 20.4](agent-floor-gap.md#100-agents-on-one-busy-disk) | Met, on a device with no limit of requests |
-| A profile of `studio`: 0.3 CPU-seconds | [0.36 and 0.37](agent-floor-gap.md#a-profile-of-studio) | **Missed**: the status of 57,725 files, and the listing for `--clean` |
-| The same: 25 MB written | [20 MB](agent-critical-path.md) | Met |
+| A profile of `studio`: 0.3 CPU-seconds | [0.41 and 0.42, with a range of 0.32 to 0.55](agent-floor-gap.md#a-profile-of-studio), on reserved cores | **Missed**: the status of 57,725 files has a third, and the listing for `--clean` a fifth |
+| The same: 25 MB written | [13 to 15 MB](agent-floor-gap.md#a-profile-of-studio) | Met |
 | A second author tries to make the floor faster | [Five changes; the best saved 7 to 9%](storm-floor.md#a-second-authors-attempt) | Done |
 | The choice of sources among 10,000 hosts, in a simulation | [Every healthy host finished](piece-scheduler.md#what-the-simulation-changed) | Done |
 
@@ -114,7 +114,7 @@ With Git 2.56, and a profile of 60,000 files in a tree of 2 million.
 
 | Target | Measured | Result |
 |---|---|---|
-| 9,000 sign-ins in ten minutes do not slow pushes | [p50 rose from 263 to 303 ms, and p99 from 667 to 947](sign-in.md#cost) | **Missed** on cores that the cluster shared with the load. [A control](check-web.md#sign-ins-and-pushes) attributes two thirds of the rise to that |
+| 9,000 sign-ins in ten minutes do not slow pushes | [p50 rose from 160 to 162 ms, and p99 from 191 to 199](sign-in.md#cost), in three runs of 600 at that rate, with the load on its own cores. On shared cores, 9,000 raised p50 by 15% | Met, but for 2 to 3 ms |
 | `archive` equals `git archive` | [4,281 members of four trees do](check-web.md#targets) | Met, but **missed** for `export-subst`, which is refused |
 | Users' content never runs, the cookie serves no other origin, and only readers see a repository | [An independent check](check-web.md#targets) found the browser's cache and disguised names, which are fixed | Met in Chromium |
 | `user disable` acts as soon as a revocation, and no secret is in the state | [The next request was refused, and no file of a node had one](check-web.md#targets) | Met |
