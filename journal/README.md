@@ -72,6 +72,7 @@ later one supersedes says so at its top.
 - [Sites: one declaration in place of a setting on every host](sites.md)
 - [Each byte crosses an office's link once, and a cut-off office still reads](offices.md)
 - [An independent test of offices, `resume`, the barrier and backups](check-offices.md)
+- [One recorded run with an upgrade, sites, a farm and sign-in](check-0.6.0.md)
 - [Who gives way under overload](overload.md)
 - [Small reads beside bulk transfers](small-reads.md)
 - [One connection for a small sync](one-connection.md)
