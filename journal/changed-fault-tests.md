@@ -109,3 +109,13 @@ It still depends on a host not being silent for 2 s, and on the probe of the nod
 
 `test_concurrent_syncs_share_the_answer_to_a_hedged_request` covers the hedges that the test of concurrent syncs lost with its second voter. A proxy never answers the first request for a piece. The test requires a second request
 at another node while the first is open, the right files, and that only one of three syncs requests each piece. It counts clients, so further hedges under load change nothing.
+
+## Three set-ups that a slow machine failed
+
+No check was changed. [rare-failures.md](rare-failures.md#a-second-search) has the causes.
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| The fault `store-hung` | Its 800 connections open before the store hangs, in another process, and one thread writes the requests | The requests, the 768 that must wait, the record and the limits are the same. They arrive faster |
+| `daily-restarts-prevent-garbage-collection` | It ends after 150 s and 60 ticks of the retention clock, in place of 150 s | It passes after about 48 ticks. With the bug no cycle ever runs. Only a machine with slow restarts gets more time |
+| `path-filters-block-resumed-clone` | The default `weir.retryTimeout`, in place of 5 s | The trigger is a kill, and the failure a refusal because of `index.lock` |

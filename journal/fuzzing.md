@@ -2,7 +2,7 @@
 
 ## The targets
 
-One binary holds all 75 targets, as rows of a table, so a new wire message costs one line. A binary for each target
+One binary holds all 84 targets, as rows of a table, so a new wire message costs one line. A binary for each target
 would link the whole server that many times. The ordinary build compiles the table and checks that each parser accepts
 its seeds; that check caught two wrong seeds at once, which would have left their fuzzers at the first field.
 
@@ -63,3 +63,26 @@ The last has only the request's encodings and credential. These and 16 others ra
 | Fuzzers | **A leak.** oneTBB does not destroy the items that a pipeline has queued when a stage throws. A damaged history index showed it, but a failed merge of segments leaked in the same way, up to four batches for each core. `run_pipeline` now owns the items |
 | TSan, about 290 runs of tests of bundles, hosts, admission, edges, following, history, import and sign-in | No race in this project's code. One report is inside OpenSSL, which copies a shared TLS session while another thread later frees it. By reading, an atomic reference count orders the two, so it is suppressed |
 | ASan and UBSan, 161 tests of most of those parts | No report |
+
+## After the last fixes
+
+The parsers of outside input that release 0.6.0 adds, beyond those above:
+
+| Input | Target |
+|---|---|
+| A bundle's request, plan, keys and trees; a provider's token, keys and metadata; ranges; cookies; the log's new commands | They had one |
+| A host's request, from its HTTP bytes | `host-request`, rewritten |
+| Claims at the tracker | `claims`. It needs real hashes, so a target can turn off the constant checksum |
+| A page's limit and cursor; a commit's encoding and persons; two versions of a file; `working-tree-encoding`; included profiles | `page-request`, `commit-text`, `file-versions`, `conversion`, `named-profiles` |
+| A node's file of a piece; a client's node file; queue positions in a delayed response | `piece-file`, `node-file`, `delayed-header` |
+| What a route reads only with a repository: cursors' contents, lists of blobs, lock queries, a site's JSON | None. Mutated copies of real clients' requests were sent to a node with ASan |
+| Plain protobuf or JSON files of the client, its revert marker, and the output of Git and `/proc` | None |
+
+| Run | Result |
+|---|---|
+| Those ten targets for 60 s each, with 5,100 to 104,000 inputs, and eight older ones for 30 s | No finding |
+| 40,203 mutated requests to 33 paths. The script is not kept | No report, and no status of 500 or above |
+| TSan, 346 runs of tests of hosts, bundles, large files, admission, following, submits, slow voters and offices | No report. Two tests failed by their slowness: a timeout, and 5% of a transfer that came from a node |
+| ASan, UBSan and the leak checker, 192 runs | No report. The leak checker cannot run under strace, so two tests are now skipped |
+
+The first 180 runs under TSan and 92 under ASan were on earlier commits of the last day. The others were at 7f37d4dd, and the last 57 and 7, of submits and reverts, at bf7b1018. The unit tests did not run with sanitizers.

@@ -138,7 +138,7 @@ With Git 2.56, and a profile of 60,000 files in a tree of 2 million.
 | The lines of `src/` for each feature | [Net lines](source-structure.md#lines-for-each-feature): storm 7,528, bundles 1,974, offices 4,736, Windows 6,113, daily work 6,953, sign-in and web 5,344, upkeep 1,437. In all, 49,810 were added and 15,725 removed up to c1715dda | Counted; `src/` grew by 24% |
 | Split classes, one sync, one outcome of a push, standard names, no code for old upgrades | [The sync, the outcome and five of eight classes](source-structure.md#files-with-several-jobs) | Met in part: `Remote`, `Repository` and `Node`, two meanings of "history" and "clone", and four small branches for old programs stay |
 | An independent check of each feature | [The storm's path](check-storm.md), [offices](check-offices.md), [daily work](check-daily-work.md), [Windows](check-windows.md), and [sign-in and the web interface](check-web.md) | Done |
-| Sanitizers and fuzzers on the new code | [A first run](review-0.6.0.md#sanitizers-and-fuzzing), and [a second](fuzzing.md#the-code-of-release-060): about 290 test runs under TSan, 161 under ASan, and 24 fuzz targets for 60 or 120 s. It found one leak | Done, before the last fixes |
+| Sanitizers and fuzzers on the new code | [A first run](review-0.6.0.md#sanitizers-and-fuzzing), [a second](fuzzing.md#the-code-of-release-060) that found one leak, and [a third](fuzzing.md#after-the-last-fixes) with no finding: 346 test runs under TSan, 192 under ASan, 18 fuzz targets and 40,000 mutated requests | Done, up to bf7b1018 |
 | The recorded run under load and faults, after the last fixes | [One run](../docs/guarantees.md#the-last-run) has an upgrade from 0.5.0, sites, hosts that serve each other, bundles and sign-in. [Earlier ones](check-0.6.0.md) found two slow reads of an edge, which are fixed | Met: no violation |
 | Data, backups and workspaces of every release open whole | [40 tests, and what they omit](check-0.6.0.md#data-of-earlier-releases) | Met |
 | `common-paths` against 0.5.0 | [Ratios of 0.83 to 1.05, and 1.25 for `git commit`](against-0.5.0.md#common-paths-again) | Done; `git commit` runs as many instructions as with 0.5.0 |
