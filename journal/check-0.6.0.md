@@ -39,6 +39,7 @@ three wrong answers to a token, an unknown and an early expired commit, a failed
 | 3, other faults | First fix | 14 | 3,001 | 345 | 225; 523 | A mirror clone from the edge did not end in 300 s: the second find |
 | 3, most of the remaining ones | Both | 22 | 2,486 | 210 | 110; 258 | No violation, with that clone |
 | 4 | Both | 30 | 1,967 | 214 | 156; 287 | No violation |
+| 5 | Both, at b13b482c | 30 | 1,946 | 215 | 127; 317 | No violation |
 
 The failed runs had no wrong answer. Release 0.5.0 cannot be fixed, so the upgrade now kills its node 20 s after SIGTERM, as systemd does after 60 s. A node of this release must still stop by itself.
 The first list of faults took over 12 minutes, and lost seven kinds that had passed. Hosts supplied only 30% of the farm's bytes: it has five hosts and three profiles, and their stores are deleted at random.

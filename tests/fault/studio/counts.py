@@ -1,6 +1,7 @@
 """Counts what a run has exercised. A count of 0 means that the run proves nothing about it."""
 
 import collections
+import math
 from typing import Callable
 
 from fault.record import SIGN_IN_ACTION, Event, Kind, Outcome, Record
@@ -42,10 +43,10 @@ def count_operations(record: Record) -> dict[str, int]:
         "Working trees compared": count_kind(Kind.VERIFY, "files"),
         "Syncs of the farm with --agent": count_successes(lambda e: e.action == "agent sync"),
         "Syncs of the farm without it": count_successes(lambda e: e.action == "default sync"),
-        "MB to those from hosts": counters["agent_host_bytes"] // 10**6,
-        "MB to those from nodes": counters["agent_node_bytes"] // 10**6,
-        "MB to followers": counters["followed_bytes"] // 10**6,
-        "MB of bundles that nodes sent": counters["weir_bundle_sent_bytes_total"] // 10**6,
+        "MB to those from hosts": math.ceil(counters["agent_host_bytes"] / 1e6),
+        "MB to those from nodes": math.ceil(counters["agent_node_bytes"] / 1e6),
+        "MB to followers": math.ceil(counters["followed_bytes"] / 1e6),
+        "MB of bundles that nodes sent": math.ceil(counters["weir_bundle_sent_bytes_total"] / 1e6),
         "Sign-ins and renewals": counters["weir_sign_ins_total"],
         "Uses of a refresh token": counters["refresh_requests"],
         "Revoked tokens": count_successes(lambda e: e.kind == Kind.REVOKE and not e.action),
