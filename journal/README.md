@@ -184,6 +184,7 @@ later one supersedes says so at its top.
 - [A check of daily work](check-daily-work.md)
 - [A check of the storm's path](check-storm.md)
 - [A check of sign-in, files over HTTP and the web interface](check-web.md)
+- [A review of the last commits of 0.6.0](check-last-commits.md)
 - [Fault testing](fault-testing.md)
 - [A check of the fault tests that were changed after a failure](changed-fault-tests.md)
 - [Review of the cluster's promises](review-cluster.md)

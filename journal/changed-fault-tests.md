@@ -105,7 +105,7 @@ Another model read the change to `corrupt`: it alters one byte in each 16 KiB of
 
 `test_a_storm_receives_each_byte_once` failed under load, and [the system is fixed](bugs/refusal-splits-swarm.md). The test also depended on time: a host whose hedge wins, after 1 s of silence, claims at another tracker by design.
 One of 39 starved storms had such a hedge. So the test now has one voter. Its hosts, files, faults and bounds are unchanged. It no longer shows that hosts agree on one of three trackers; the file's other tests and two new unit tests do.
-It still depends on a host not being silent for 2 s, and on the probe of the nodes. Neither cost a copy in 67 starved storms. Eight copies at once passed with random delays, on three cores at a load average of 280. Nobody else has checked this change.
+It still depends on a host not being silent for 2 s, and on the probe of the nodes. Neither cost a copy in 67 starved storms. Eight copies at once passed with random delays, on three cores at a load average of 280.
 
 `test_concurrent_syncs_share_the_answer_to_a_hedged_request` covers the hedges that the test of concurrent syncs lost with its second voter. A proxy never answers the first request for a piece. The test requires a second request
 at another node while the first is open, the right files, and that only one of three syncs requests each piece. It counts clients, so further hedges under load change nothing.
@@ -119,3 +119,22 @@ No check was changed. [rare-failures.md](rare-failures.md#a-second-search) has t
 | The fault `store-hung` | Its 800 connections open before the store hangs, in another process, and one thread writes the requests | The requests, the 768 that must wait, the record and the limits are the same. They arrive faster |
 | `daily-restarts-prevent-garbage-collection` | It ends after 150 s and 60 ticks of the retention clock, in place of 150 s | It passes after about 48 ticks. With the bug no cycle ever runs. Only a machine with slow restarts gets more time |
 | `path-filters-block-resumed-clone` | The default `weir.retryTimeout`, in place of 5 s | The trigger is a kill, and the failure a refusal because of `index.lock` |
+
+## The changes after 9177b363
+
+By a model that had made none of them. [check-last-commits.md](check-last-commits.md) has the rest of that review.
+
+| Change | Verdict | Evidence |
+|---|---|---|
+| `test_a_storm_receives_each_byte_once` has one voter | The bounds are as strict. It **covers less**: no test has a real voter's refusal and the choice of a tracker in one storm | Added `NodeSetTest.ClientsWithDifferentOrdersLoadsAndRefusalsAgreeOnTheOwner`. It and the fix's two unit tests fail with the fix reverted. Other tests of that file still need hosts to agree among three voters |
+| `store-hung` sends from one thread | As strict: the same requests, counts and checks | It detects `keep-stalled-slots`. The former version missed its trigger with that build |
+| `daily-restarts-prevent-garbage-collection` also waits for 60 ticks | As strict for its bug, in which no cycle runs. The limit grows only while the retention clock is behind, and any other log entry shortens it | By reading |
+| `path-filters-block-resumed-clone` has the default `weir.retryTimeout` | As strict: the check of a lock's owner does not read that setting | By reading |
+| `forced-sync-misses-overwrite-before-power-loss` changes the boot id | **Stricter** for a reboot: three files, and no known issue. Its former trigger is the known issue `forced-sync-misses-overwrite-before-remount` | By reading |
+| `save-is-lost-in-submodule-without-cone-setting` is no known issue | **Stricter** | By reading |
+| The checker of tokens | **Stricter:** it adds reads and pushes, takes the earliest revocation, and checks denials of sign-ins | By reading |
+| `test_status_knows_a_synced_branch_outside_the_refspecs` passes `--offline`, and deletes a ref | As strict. Online, the server would hide a wrong local result, and the commit could not expire while that ref reached it | By reading |
+| `test_unusual_names_and_large_files_travel` has UTF-16 in place of UTF-8 with a byte order mark | As strict: the unit test of the shared `split_trimmed_lines` has the latter | By reading |
+| `test_index_version` keeps its setting for the second command | As strict. Without it a profile now gives version 4, which other tests require | By reading |
+| `delay_syncs` waits until `strace` has attached; the messages in `test_path_history.py`, `test_import.py` and `test_workspace_commands.py` | As strict, or stricter | By reading |
+| Two tests of `test_editing.py` are skipped under a sanitizer | As strict in the ordinary build | By reading |
