@@ -545,3 +545,179 @@ The whole machines' counters, for each agent:
 **Questions.** All need 200 machines, since the agents' own cores and the voters' links bind. With three alternating pairs on one set of VMs, how near is the storm of 3,000 to its floor, and does it slow down from storm to storm?
 What does a real power loss of the tracker's voter cost at the peak? Do default workspaces, `art` and followers meet their targets with this build, and what is Git's time on the same machines?
 And how long does the studio's storm of 3,000 profile agents take beside 9,000 watchers? Ten cores cannot even hold its simulated clients.
+
+One set of 200 two-core VMs and three 8-core voters ran everything, with TLS. The storms of 3,000 and `art` are commit 3dcc586a, and the others 1897b147, whose agents' indexes did not have version 4 yet. The fixed computation took 42 to 59 ms.
+No VM was lost, no sync failed, and every file was hashed. Each row is one storm. [The studio's storm](studio-storm.md#with-bundles-on-200-machines) has its own page.
+
+| Run | Differs in |
+|---|---|
+| 1, 2, 3 | Nothing: 3,000 agents, a site, `--agent`, `--copy-clones`. Weir and the floor alternated. The disks had under 2 GB free |
+| No site | Only the voters send |
+| Faults | The tracker's voter was cut off 2 to 3 s after the merge, while the agents claimed their pieces, and then lost its power and its unsynced writes. A tenth of the daemons stalled or lied throughout, or were killed or paused after 10 s. The agents of those last two kinds are in no percentile |
+| 200 | One agent on each machine, alternately with the floor |
+| Following | The agents followed the branch for 30 s before the merge. The floor had its bytes on the disk before its clock started |
+| Default | Workspaces without `--agent`, three minutes after their floors |
+| Git | Three tuned mirrors and clients of Git 2.56, with the first merge |
+| `art` | 200 agents, with seed 5201 |
+
+Seconds until an agent has its tree. The limit is the floor's p99 for the same merge:
+
+| Run | Agents | Failed | p50 | p90 | p99 | Last | CPU time / cores | Limit | p99 / limit |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Floor 1 | 3,000 | 0 | 45.8 | 58.9 | 68.2 | 71.3 | 43 |  |  |
+| Weir 1 | 3,000 | 0 | 57.7 | 69.3 | 75.8 | 84.4 | 55.1 | 68.2 | 1.11 |
+| Floor 2 | 3,000 | 0 | 44.8 | 55.5 | 68.2 | 81.7 | 43.3 |  |  |
+| Weir 2 | 3,000 | 0 | 61.8 | 73.4 | 83.3 | 86.2 | 58.6 | 68.2 | 1.22 |
+| Floor 3 | 3,000 | 0 | 44.4 | 55.8 | 66.1 | 70.1 | 41.9 |  |  |
+| Weir 3 | 3,000 | 0 | 63.7 | 76.4 | 86.1 | 94.1 | 61 | 66.1 | 1.3 |
+| Weir, no site | 3,000 | 0 | 92.2 | 150 | 162 | 169 | 70.5 |  |  |
+| Weir, faults | 3,000 | 0 | 59.6 | 71.5 | 82.9 | 86.1 | 57.6 |  |  |
+| Weir, 200, default, first | 200 | 0 | 4.02 | 4.7 | 5.1 | 5.8 | 2.88 | 2.65 | 1.92 |
+| Weir, 200, default, second | 200 | 0 | 4.07 | 4.84 | 5.57 | 5.83 | 3.05 | 3.24 | 1.72 |
+| Git, 200 | 200 | 0 | 40.2 | 47.5 | 53.7 | 61.3 | 11.3 | 2.65 | 20.3 |
+| Floor, 200, first | 200 | 0 | 1.9 | 2.39 | 2.65 | 2.81 | 1.64 |  |  |
+| Weir, 200, first | 200 | 0 | 3.43 | 4.02 | 5.24 | 5.36 | 2.43 | 2.65 | 1.98 |
+| Floor, 200, second | 200 | 0 | 1.87 | 2.43 | 3.24 | 4.26 | 1.65 |  |  |
+| Weir, 200, second | 200 | 0 | 3.44 | 4.02 | 6.16 | 6.52 | 2.45 | 3.24 | 1.9 |
+| Floor, 200, third | 200 | 0 | 1.82 | 2.26 | 2.69 | 3.45 | 1.56 |  |  |
+| Weir, 200, third | 200 | 0 | 3.61 | 4.16 | 4.79 | 4.94 | 2.37 | 2.69 | 1.78 |
+| Floor, 200, following | 200 | 0 | 1.1 | 1.41 | 1.73 | 2.02 | 0.96 |  |  |
+| Weir, 200, following | 200 | 0 | 1.9 | 2.44 | 2.82 | 3.04 | 1.53 | 1.73 | 1.63 |
+| Floor, `art` | 200 | 0 | 16.2 | 19.2 | 22.1 | 23.7 | 11.9 |  |  |
+| Weir, `art` | 200 | 0 | 23.2 | 25.2 | 27 | 29.8 | 16.6 | 22.1 | 1.22 |
+
+Seconds until a phase had ended for 50% / 90% / all agents:
+
+| Run | `history` | `plan` | `blobs` | `inspect` | `files` | `flush` | `index` | `clean` |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Floor 1 |  |  |  |  | 45.4 / 58.5 / 71.1 | 45.5 / 58.6 / 71.1 |  |  |
+| Weir 1 | 1.1 / 1.6 / 3.2 | 3.6 / 8.2 / 22.1 | 23.2 / 26.4 / 39.4 | 27.2 / 33.0 / 53.0 | 54.6 / 66.0 / 84.0 | 54.9 / 66.3 / 84.0 | 55.3 / 66.6 / 84.1 | 56.7 / 68.1 / 84.2 |
+| Floor 2 |  |  |  |  | 44.5 / 55.3 / 81.0 | 44.6 / 55.3 / 81.1 |  |  |
+| Weir 2 | 1.0 / 2.4 / 3.4 | 3.3 / 7.8 / 21.9 | 22.3 / 26.4 / 37.9 | 26.9 / 33.6 / 51.2 | 58.5 / 70.6 / 85.6 | 59.6 / 71.4 / 85.6 | 60.0 / 71.9 / 85.7 | 61.2 / 72.8 / 85.9 |
+| Floor 3 |  |  |  |  | 44.1 / 55.4 / 69.9 | 44.2 / 55.5 / 69.9 |  |  |
+| Weir 3 | 1.0 / 1.8 / 3.7 | 3.4 / 7.0 / 17.0 | 24.1 / 28.0 / 35.5 | 29.3 / 36.0 / 50.0 | 61.1 / 73.4 / 93.0 | 61.9 / 73.9 / 93.0 | 62.3 / 74.6 / 93.2 | 63.1 / 75.7 / 93.7 |
+| Weir, no site | 2.1 / 3.7 / 6.3 | 2.5 / 4.4 / 7.1 | 88.7 / 146.3 / 159.4 | 89.3 / 147.0 / 161.7 | 91.9 / 149.7 / 168.6 | 91.9 / 149.8 / 168.6 | 91.9 / 149.8 / 168.7 | 92.0 / 149.9 / 168.8 |
+| Weir, faults | 1.1 / 2.0 / 5.9 | 3.3 / 7.2 / 22.6 | 23.5 / 26.6 / 33.7 | 28.3 / 34.4 / 50.8 | 56.8 / 68.7 / 85.4 | 57.2 / 69.0 / 85.5 | 57.6 / 69.5 / 85.6 | 58.8 / 70.7 / 85.8 |
+| Floor, `art` |  |  |  |  | 16.2 / 19.2 / 23.7 | 16.2 / 19.2 / 23.7 |  |  |
+| Weir, `art` | 0.1 / 0.1 / 0.3 | 0.4 / 0.5 / 0.7 | 20.5 / 21.6 / 25.6 | 20.6 / 21.7 / 25.8 | 23.0 / 24.7 / 29.5 | 23.0 / 25.0 / 29.5 | 23.0 / 25.0 / 29.6 | 23.1 / 25.1 / 29.7 |
+
+The machines' time until p90, or until their own end:
+
+| Run | Machines | User | Kernel | Stolen | Disk wait | Idle | Disk busy | MB/s received | MB/s sent | MB/s read | MB/s written |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Floor 1 | Agents | 14% | 75% | 10% | 1% | 0% | 96% | 31.2 | 29.9 | 174 | 201 |
+| Weir 1 | Agents | 22% | 69% | 7% | 0% | 2% | 46% | 24.8 | 24.9 | 135 | 165 |
+| Weir 1 | Server 0 | 4% | 8% | 19% | 1% | 68% | 7% | 0.444 | 3.23 | 0 | 1.33 |
+| Floor 2 | Agents | 14% | 76% | 10% | 1% | 0% | 99% | 29.5 | 28.4 | 171 | 204 |
+| Weir 2 | Agents | 20% | 71% | 7% | 1% | 2% | 48% | 21.6 | 21.7 | 137 | 152 |
+| Weir 2 | Server 0 | 4% | 8% | 9% | 1% | 79% | 4% | 0.424 | 3.07 | 0.0156 | 1.38 |
+| Floor 3 | Agents | 14% | 75% | 10% | 1% | 0% | 99% | 32.7 | 30.8 | 169 | 208 |
+| Weir 3 | Agents | 20% | 71% | 7% | 1% | 2% | 46% | 22.6 | 22.7 | 132 | 149 |
+| Weir 3 | Server 0 | 4% | 5% | 1% | 1% | 89% | 3% | 0.483 | 3.78 | 0.0129 | 1.27 |
+| Weir, no site | Agents | 8% | 36% | 3% | 1% | 51% | 27% | 8.56 | 0.0541 | 97.9 | 58.9 |
+| Weir, no site | Server 0 | 17% | 30% | 11% | 1% | 43% | 5% | 1.66 | 552 | 0.0408 | 1.07 |
+| Weir, no site | Server 1 | 14% | 27% | 15% | 1% | 43% | 5% | 1.51 | 453 | 0.139 | 1.06 |
+| Weir, no site | Server 2 | 18% | 28% | 1% | 0% | 52% | 3% | 1.92 | 697 | 0.131 | 1.04 |
+| Weir, faults | Agents | 21% | 70% | 7% | 0% | 2% | 48% | 21.7 | 21.7 | 131 | 156 |
+| Weir, faults | Server 0 | 6% | 7% | 3% | 0% | 85% | 3% | 0.951 | 8.22 | 0.0157 | 3.4 |
+| Weir, 200, default, first | Agents | 24% | 44% | 6% | 2% | 25% | 22% | 23.8 | 23.7 | 1.84 | 223 |
+| Weir, 200, default, first | Server 0 | 10% | 7% | 3% | 0% | 79% | 3% | 0.38 | 10.2 | 0 | 0.522 |
+| Weir, 200, default, second | Agents | 25% | 46% | 5% | 3% | 21% | 23% | 21.8 | 21.7 | 24.5 | 220 |
+| Weir, 200, default, second | Server 0 | 10% | 7% | 1% | 0% | 81% | 3% | 0.424 | 10.8 | 0 | 0.559 |
+| Git, 200 | Agents | 13% | 14% | 3% | 4% | 67% | 13% | 6.65 | 0.112 | 0.476 | 6.97 |
+| Git, 200 | Server 0 | 21% | 43% | 4% | 0% | 32% | 11% | 4.21 | 364 | 0.00569 | 172 |
+| Floor, 200, first | Agents | 19% | 63% | 11% | 2% | 5% | 60% | 50.6 | 48.6 | 34.7 | 321 |
+| Weir, 200, first | Agents | 20% | 46% | 6% | 3% | 25% | 41% | 28.1 | 27.9 | 16.2 | 183 |
+| Weir, 200, first | Server 0 | 13% | 11% | 3% | 0% | 73% | 4% | 3.89 | 25.4 | 0 | 1.36 |
+| Floor, 200, second | Agents | 18% | 62% | 11% | 3% | 6% | 62% | 46.5 | 44.5 | 18 | 308 |
+| Weir, 200, second | Agents | 20% | 45% | 6% | 3% | 25% | 26% | 26.2 | 26 | 9.43 | 179 |
+| Weir, 200, second | Server 0 | 13% | 10% | 4% | 0% | 73% | 4% | 3.64 | 17.9 | 0 | 1.21 |
+| Floor, 200, third | Agents | 19% | 61% | 12% | 1% | 7% | 52% | 53.2 | 50.5 | 0.754 | 324 |
+| Weir, 200, third | Agents | 20% | 42% | 6% | 1% | 31% | 20% | 27.3 | 27.1 | 1.74 | 174 |
+| Weir, 200, third | Server 0 | 13% | 9% | 1% | 0% | 77% | 4% | 4.77 | 27 | 0 | 0.961 |
+| Floor, 200, following | Agents | 21% | 60% | 3% | 4% | 12% | 68% | 1.27e-05 | 0.0261 | 1 | 517 |
+| Weir, 200, following | Agents | 23% | 48% | 4% | 2% | 23% | 36% | 0.451 | 0.465 | 0.403 | 363 |
+| Weir, 200, following | Server 0 | 21% | 11% | 1% | 0% | 67% | 5% | 1.19 | 3.91 | 0 | 1.04 |
+| Floor, `art` | Agents | 16% | 55% | 14% | 1% | 14% | 39% | 92.2 | 88.5 | 92.7 | 181 |
+| Weir, `art` | Agents | 20% | 50% | 9% | 1% | 19% | 23% | 65.7 | 65.4 | 87.2 | 181 |
+| Weir, `art` | Server 0 | 8% | 9% | 2% | 0% | 80% | 4% | 0.481 | 30.7 | 0 | 0.715 |
+
+The machines that ended first and last, for each agent:
+
+| Run | Tenth | End, s | Calibration, ms | CPU-s | MB received | MB sent | Stolen | Disk wait | Idle | `history` | `plan` | `blobs` | `inspect` | `files` | `flush` | `index` | `clean` |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Floor 1 | First | 36.1 | 43 | 4.29 | 97.8 | 79.9 | 8% | 2% | 0% |  |  |  |  | 35.2 | 0.2 |  |  |
+| Floor 1 | Last | 64.1 | 58.9 | 7.34 | 97.5 | 98.2 | 13% | 1% | 0% |  |  |  |  | 62.9 | 0.2 |  |  |
+| Weir 1 | First | 48.9 | 44.5 | 5.89 | 97.1 | 126 | 7% | 0% | 2% | 1.1 | 2.6 | 17.9 | 3.5 | 20.1 | 0.3 | 0.3 | 0.9 |
+| Weir 1 | Last | 73.6 | 54.9 | 8.9 | 97.7 | 59.6 | 8% | 0% | 1% | 1.2 | 4.3 | 20.2 | 5.6 | 37.1 | 0.3 | 0.6 | 1.8 |
+| Floor 2 | First | 36.3 | 47.6 | 4.36 | 90.8 | 76 | 9% | 1% | 0% |  |  |  |  | 35.6 | 0.2 |  |  |
+| Floor 2 | Last | 61.9 | 53.1 | 7.16 | 90.4 | 90.9 | 12% | 1% | 0% |  |  |  |  | 60.8 | 0.2 |  |  |
+| Weir 2 | First | 51.5 | 45.3 | 6.22 | 89.7 | 116 | 7% | 1% | 2% | 1.1 | 2.4 | 16.5 | 4.2 | 23.5 | 1.1 | 0.4 | 0.9 |
+| Weir 2 | Last | 78.6 | 58.5 | 9.44 | 90.1 | 57.7 | 8% | 0% | 1% | 1.3 | 4.3 | 21.3 | 6.4 | 40.9 | 0.8 | 0.6 | 1.3 |
+| Floor 3 | First | 33.3 | 42.1 | 4.01 | 99.3 | 79.9 | 9% | 1% | 0% |  |  |  |  | 32.6 | 0.2 |  |  |
+| Floor 3 | Last | 61.5 | 55.6 | 7.16 | 97.9 | 97.7 | 12% | 1% | 0% |  |  |  |  | 60.5 | 0.1 |  |  |
+| Weir 3 | First | 53.9 | 45.1 | 6.45 | 97.4 | 142 | 7% | 1% | 2% | 1.0 | 2.4 | 18.3 | 4.7 | 23.3 | 1.1 | 0.4 | 0.8 |
+| Weir 3 | Last | 81.7 | 58 | 9.87 | 98.6 | 65.6 | 7% | 1% | 1% | 1.2 | 3.9 | 22.7 | 7.0 | 42.4 | 1.1 | 0.6 | 1.2 |
+| Weir, no site | First | 138 | 49.3 | 8.95 | 89.7 | 0.523 | 2% | 1% | 48% | 2.3 | 0.4 | 75.8 | 0.6 | 2.7 | 0.0 | 0.0 | 0.1 |
+| Weir, no site | Last | 164 | 52.1 | 10.7 | 89.8 | 0.581 | 4% | 1% | 46% | 2.7 | 0.6 | 93.3 | 0.8 | 3.4 | 0.1 | 0.1 | 0.1 |
+| Weir, faults | First | 49.7 | 45.6 | 6.31 | 93.4 | 118 | 6% | 1% | 2% | 1.1 | 2.6 | 16.1 | 5.1 | 19.0 | 1.0 | 0.4 | 1.0 |
+| Weir, faults | Last | 76.8 | 57.7 | 9.93 | 94.2 | 56.2 | 7% | 0% | 1% | 1.4 | 3.6 | 20.6 | 6.7 | 40.0 | 0.3 | 0.7 | 1.7 |
+| Floor, `art` | First | 13.1 | 45.4 | 19.7 | 1,507 | 1,218 | 13% | 1% | 11% |  |  |  |  | 13.1 | 0.0 |  |  |
+| Floor, `art` | Last | 20.5 | 57.2 | 28.3 | 1,508 | 1,518 | 16% | 1% | 14% |  |  |  |  | 20.5 | 0.0 |  |  |
+| Weir, `art` | First | 21.7 | 44.3 | 29.8 | 1,531 | 2,200 | 6% | 1% | 24% | 0.1 | 0.2 | 19.2 | 0.1 | 1.9 | 0.0 | 0.0 | 0.0 |
+| Weir, `art` | Last | 26.3 | 55.1 | 35.9 | 1,529 | 878 | 16% | 3% | 13% | 0.1 | 0.4 | 21.9 | 0.1 | 3.4 | 0.1 | 0.0 | 0.1 |
+
+Seconds for a request beside the storm, p50 / p99. The observer had lost its token for the default workspaces and Git:
+
+| Run | Small push | Ref read | Blob read |
+| --- | --- | --- | --- |
+| Weir 1 | 0.216 / 0.437 | 0.00656 / 0.0388 | 0.00359 / 0.0213 |
+| Weir 2 | 0.222 / 0.305 | 0.00627 / 0.0188 | 0.00366 / 0.0127 |
+| Weir 3 | 0.232 / 0.458 | 0.00637 / 0.0353 | 0.00395 / 0.0196 |
+| Weir, no site | 0.359 / 0.679 | 0.0209 / 0.0775 | 0.00861 / 0.0376 |
+| Weir, faults | 0.249 / 0.323 | 0.00791 / 0.0192 | 0.00405 / 0.0108 |
+| Weir, 200, first | 0.192 / 0.245 | 0.00577 / 0.015 | 0.00316 / 0.00865 |
+| Weir, 200, second | 0.222 / 0.323 | 0.00617 / 0.0181 | 0.00353 / 0.0107 |
+| Weir, 200, third | 0.228 / 0.284 | 0.00631 / 0.019 | 0.00372 / 0.0148 |
+| Weir, 200, following | 0.229 / 0.263 | 0.00536 / 0.0277 | 0.00333 / 0.0169 |
+| Weir, `art` | 0.211 / 0.261 | 0.00632 / 0.0154 | 0.0036 / 0.01 |
+
+The whole machines' counters, for each agent:
+
+| Run | CPU-s | Memory, MB | MB read | MB written | Write requests | MB received | MB sent | Connections opened | Servers' MB sent | Servers' CPU-ms | Servers' connections |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Floor 1 | 5.75 | 33.6 | 549 | 634 | 24,575 | 97.6 | 97.7 | 5 | 0.358 | 24.3 | 1.04 |
+| Weir 1 | 7.37 | 79.1 | 536 | 652 | 23,370 | 97.4 | 97.7 | 8.01 | 0.218 | 79.4 | 2.31 |
+| Floor 2 | 5.82 | 31.1 | 530 | 634 | 25,854 | 90.6 | 90.6 | 5 | 0.444 | 28.8 | 1.05 |
+| Weir 2 | 7.85 | 79.4 | 577 | 641 | 23,333 | 90.2 | 90.4 | 8.02 | 0.245 | 76.9 | 2.5 |
+| Floor 3 | 5.61 | 33.4 | 514 | 633 | 26,520 | 98.9 | 99 | 5 | 0.286 | 25.7 | 1.04 |
+| Weir 3 | 8.17 | 78.8 | 579 | 654 | 23,509 | 98.3 | 98.5 | 8.18 | 0.292 | 80.7 | 2.51 |
+| Weir, no site | 9.51 | 31.2 | 1,020 | 638 | 23,141 | 89.8 | 0.589 | 3.37 | 90.1 | 573 | 4.03 |
+| Weir, faults | 7.71 | 76.7 | 541 | 640 | 24,242 | 88.6 | 88.6 | 9.9 | 0.409 | 62.4 | 1.91 |
+| Weir, 200, default, first | 5.8 | 246 | 7.63 | 927 | 23,512 | 97.2 | 97 | 10.4 | 0.633 | 90 | 4.91 |
+| Weir, 200, default, second | 6.12 | 256 | 102 | 930 | 23,696 | 90.8 | 90.3 | 10.5 | 0.857 | 82.8 | 5.05 |
+| Git, 200 | 22.7 | 63.2 | 19.2 | 298 | 610 | 262 | 5.05 | 4 | 262 | 3,833 | 7.61 |
+| Floor, 200, first | 3.29 | 31.1 | 68.1 | 641 | 25,674 | 97.4 | 96 | 5 | 1.7 | 19.1 | 1.06 |
+| Weir, 200, first | 4.88 | 75.3 | 57.1 | 645 | 20,142 | 97.2 | 96.5 | 10.4 | 1.31 | 116 | 5.33 |
+| Floor, 200, second | 3.31 | 29.4 | 35.8 | 627 | 26,082 | 90.4 | 89 | 5 | 1.73 | 23.6 | 1.09 |
+| Weir, 200, second | 4.93 | 74.2 | 33.7 | 634 | 20,292 | 90.3 | 89.6 | 10.4 | 1.3 | 119 | 5.23 |
+| Floor, 200, third | 3.15 | 31.3 | 1.42 | 626 | 26,578 | 98.6 | 97.3 | 5 | 1.67 | 21.9 | 1.09 |
+| Weir, 200, third | 4.76 | 72.1 | 6.35 | 647 | 20,157 | 98.4 | 97.7 | 10.6 | 1.33 | 101 | 5.27 |
+| Floor, 200, following | 1.93 | 9.62 | 1.15 | 624 | 26,662 | 0.00112 | 0.0553 | 0 | 0.00296 | 6.15 | 0.03 |
+| Weir, 200, following | 3.09 | 51.8 | 0.806 | 724 | 20,258 | 0.947 | 0.97 | 7.78 | 0.189 | 88 | 7.38 |
+| Floor, `art` | 23.9 | 171 | 1,517 | 2,976 | 18,012 | 1,511 | 1,484 | 5 | 30.9 | 211 | 1.22 |
+| Weir, `art` | 33.3 | 174 | 2,040 | 4,251 | 26,348 | 1,530 | 1,524 | 26 | 10.3 | 455 | 9.28 |
+
+### What stands in the way
+1. **At 3,000, the agents' cores.** They are idle 2% of the time, and 70% is the kernel's. Weir needs 1.28, 1.35 and 1.46 times the floor's CPU time, and its p99 is **1.11, 1.22 and 1.30 times** the floor's.
+   The floor's disk is busy throughout and Weir's half of the time, so the floor may be nearer to its own limit than its CPU time shows.
+2. **The tail is slower machines.** From p90 to the last agent is 13 to 18 s for Weir, and 12 to 26 s for the floor. The last tenth took 55 to 59 ms for the fixed computation against 45 for the first, and 1.5 times the CPU time for the same files.
+3. **Weir still slows down from storm to storm, and the floor did not:** p50 was 58, 62 and 64 s, against 46, 45 and 44. The growth is in `files` and `inspect`, and in the kernel. It is [not explained](#the-slowdown-from-storm-to-storm).
+   It did not go on: the fifth storm, with faults, had 60 s on a merge of the second one's size.
+4. **Faults cost nothing that one run can show:** 82.9 s, within the 76 to 86 s of the healthy storms. The download is a third of the time, and a host that waits leaves its cores to the 14 beside it. Lone agents are [more exposed](piece-scheduler.md#faults-from-the-start-in-a-small-site).
+   The voter was ready about a second after its restart, and listed the same 2,021 refs as the leader.
+5. **Without a site,** the 269 GB need 156 s at 575 MB/s for each voter, so p99 is **1.04 times** that. These voters sent 552, 453 and 697 MB/s, or 1,702 in all, and those of the earlier 1.24 sent 1,424. The links' capacity was measured in neither run.
+6. **Lone agents** take 1.78 to 1.98 times the floor's p99. That is nearer to 2 than on the last set, where the floor's tail was longer; p50 is 1.8 to 2.0 times on both. They [wait for the last byte](lone-download.md#what-stands-in-the-way) before they write a file.
+7. **Git took 53.7 s here, and not 112:** Weir is **10 times** as fast on that merge, and 25 times would be 2.1 s, which is below the floor. The earlier ratio of 19 compared two sets of VMs, and was too high.
+8. **Followers** take 1.63 times the floor without a download, which misses 1.5. Before the first file they spend 0.6 s on refs, the plan and reading their pieces, which the floor has ready.
+9. **`art`** takes 1.22 times the floor's p99, and 1.43 times its p50. Weir writes 4.25 GB against 2.98, since it stores the 1.5 GB that it passes on. It ran once: the first voter's disk also held the benchmark's sources, was nearly full in this storm, and refused the second merge's branch.

@@ -253,6 +253,49 @@ In the eighth, one such search took 2.2 s, and the others had not ended when the
 
 With 3,000 agents, browsing left p99 within the noise, and added about 2 ms for each agent. **In the eighth it added 0.7 s or more:** there it was a fifth of the voters' work, with three such searches. A node that rebuilt its names at a lower priority would protect the storm, and slow the search further.
 
+## With bundles, on 200 machines
+**Question.** How long do 3,000 real agents take? [Ten cores](#with-bundles-on-ten-cores) could not show it.
+
+Commit 1897b147, on the VMs of [the last full storms](storm-table.md#the-released-build), with the method at the top of this page: 200,000 commits, 9,000 watchers and 2.3 pushes a second. The workspaces are `--agent`, and one site is declared.
+The branch was pushed only 10 s before its merge. An agent has a profile of about 60,000 files, and receives 0.45 MB, of which 0.29 come from other hosts. No sync failed, no watcher lost its connection, and every file was hashed.
+
+| Run | Agents | Failed | p50 | p90 | p99 | Last | CPU time / cores |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Weir 1 | 3,000 | 0 | 5.36 | 7.23 | 8.33 | 9.31 | 4.96 |
+| Weir 2 | 3,000 | 0 | 6.59 | 8.08 | 9.25 | 10.7 | 5.05 |
+| Weir 3 | 3,000 | 0 | 5.28 | 6.99 | 8.26 | 8.88 | 4.78 |
+
+Seconds until a phase had ended for 50% / 90% / all agents:
+
+| Run | `history` | `plan` | `blobs` | `files` |
+|---|---|---|---|---|
+| Weir 1 | 1.8 / 4.3 / 6.0 | 4.0 / 6.1 / 8.0 | 4.5 / 6.2 / 8.1 | 4.7 / 6.4 / 8.1 |
+| Weir 2 | 1.7 / 5.3 / 6.1 | 5.3 / 6.9 / 9.6 | 5.5 / 7.0 / 9.8 | 5.6 / 7.2 / 10.1 |
+| Weir 3 | 1.7 / 4.2 / 4.6 | 4.0 / 5.7 / 7.7 | 4.1 / 5.8 / 7.7 | 4.3 / 6.0 / 8.0 |
+
+The machines' time until p90:
+
+| Run | Machines | User | Kernel | Stolen | Disk wait | Idle | Disk busy | MB/s received | MB/s sent | MB/s read | MB/s written |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Weir 1 | Agents | 24% | 45% | 3% | 1% | 26% | 19% | 1.01 | 0.706 | 15.6 | 39 |
+| Weir 1 | Server 0 | 27% | 16% | 2% | 0% | 55% | 4% | 1.4 | 26.2 | 0.0017 | 0.745 |
+| Weir 1 | Server 1 | 41% | 23% | 9% | 0% | 28% | 6% | 2.42 | 18.4 | 0.373 | 0.571 |
+| Weir 1 | Server 2 | 25% | 16% | 1% | 0% | 58% | 3% | 1.57 | 28.2 | 0.343 | 0.58 |
+| Weir 2 | Agents | 24% | 38% | 3% | 1% | 34% | 12% | 0.977 | 0.668 | 3.81 | 34.5 |
+| Weir 2 | Server 0 | 34% | 19% | 2% | 0% | 45% | 4% | 1.87 | 92.3 | 0.000507 | 14.4 |
+| Weir 2 | Server 1 | 36% | 24% | 15% | 0% | 25% | 11% | 39.4 | 15.7 | 0.361 | 37.5 |
+| Weir 2 | Server 2 | 26% | 19% | 0% | 0% | 54% | 5% | 33.7 | 36.2 | 0.132 | 32.3 |
+| Weir 3 | Agents | 27% | 44% | 3% | 1% | 24% | 16% | 1.14 | 0.75 | 4.83 | 41.6 |
+| Weir 3 | Server 0 | 24% | 14% | 1% | 0% | 61% | 3% | 1.54 | 29.3 | 0.000586 | 0.757 |
+| Weir 3 | Server 1 | 40% | 23% | 2% | 0% | 35% | 4% | 2.62 | 26.3 | 0.16 | 0.649 |
+| Weir 3 | Server 2 | 23% | 14% | 1% | 0% | 61% | 3% | 1.48 | 28 | 0.152 | 0.65 |
+
+**p99 is 8.3 to 9.3 s, against a target of 5.** Before, it was 13.8 s with `tree:0`, as `--agent` has, and 30 s with all trees. The agents' own cores need 4.8 to 5.1 s at 0.64 to 0.68 CPU-seconds for each, and 6.1 to 6.3 s on the slowest tenth of the machines, so a faster server alone would not meet the target on these VMs.
+Beyond that the agents are idle a quarter to a third of the time, and a tenth of them are still in `history` after 4 s. That phase needs [the one tracker](fleet-size.md#what-stands-in-the-way), where 3,000 handshakes of 6 ms take 2.3 s of 8 cores; I did not profile it.
+The voters' whole machines used 28 to 37 CPU-ms for each agent, against 77 with `tree:0` before.
+
+Beside the storms, the simulated developers' pushes took 0.06 s at p50, and 0.8, 0.95 and 2.6 s at p99. A ref read took at most 58 ms at p99. Stock Git needs 6 to 8 s for any push at 200,000 refs, the merge's included.
+
 ## What failed
 - Two agent machines showed neither the cost of the plans nor the collapse. A rehearsal needs the fleet's number of requests for each server core.
 - My guess from that rehearsal was that the agents' cores would bind the storm.

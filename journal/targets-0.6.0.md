@@ -9,23 +9,23 @@ On two-core VMs, with one site declared, `--agent` workspaces and TLS. The ratio
 
 | Target | Measured | Result |
 |---|---|---|
-| 3,000 agents: p99 within 2 times the floor's | [112 s: 1.23 times](storm-table.md#with-direct-io-larger-tls-writes-and-a-new-order-of-admission); a second storm took 101 s, without a floor. [An earlier build: 1.59 and 1.72 times](storm-table.md#200-machines) | Met |
-| 200 agents: within 2 times the floor's | [5.4, 5.8 and 5.6 s: 1.50, 1.46 and 1.81 times](storm-table.md#with-direct-io-larger-tls-writes-and-a-new-order-of-admission) | Met |
-| The same with default workspaces | [5.5 s: 1.42 times](storm-table.md#200-machines), once | Met |
-| 200 agents: 25 times faster than Git's 112 s | [19 times](storm-table.md#with-direct-io-larger-tls-writes-and-a-new-order-of-admission), with Git on other VMs | **Missed**: it needs 4.5 s, and [the files wait for the last byte](lone-download.md#what-stands-in-the-way) |
+| 3,000 agents: p99 within 2 times the floor's | [76, 83 and 86 s: 1.11, 1.22 and 1.30 times](storm-table.md#the-released-build). Earlier builds on other VMs: 1.23 to 1.79 times | Met |
+| 200 agents: within 2 times the floor's | [5.2, 6.2 and 4.8 s: 1.98, 1.90 and 1.78 times](storm-table.md#the-released-build) | Met, narrowly |
+| The same with default workspaces | [5.1 and 5.6 s: 1.92 and 1.72 times](storm-table.md#the-released-build). Not run with 3,000 | Met |
+| 200 agents: 25 times faster than Git's 112 s | [10 times: 5.2 s against 53.7](storm-table.md#the-released-build) on the same machines, once. The worst storm is 18 times below 112 s | **Missed**: here 25 times would be below the floor |
 | 500 machines within 1.25 times 100 | [496 machines: 1.34, 1.29 and 1.11 times](fleet-size.md#result). The floor: 1.19, 1.24 and 1.15 | **Missed** in two of three: slow VMs, and 0.45 s of handshakes at the one tracker |
-| `art` on 200 machines: within 2 times the floor's | [38 s: 1.42 times](storm-table.md#200-machines), once. The floor had more uncached bases | Met |
-| A voter loses power, and a tenth of the hosts fail: no healthy sync fails, and p99 grows by at most 30% | [None failed](storm-table.md#200-machines). 3,000 agents: 95 s against 113. 200 agents: 9.0 s against 8.0 and 7.3, on other merges | Met with a paused voter; not run with a power loss. In the simulation [a lost tracker or a slow first host](piece-scheduler.md#faults-from-the-start-in-a-small-site) costs more |
-| No site: p99 within 1.2 times the links' limit | [209 s: 1.24 times](storm-table.md#with-direct-io-larger-tls-writes-and-a-new-order-of-admission), once | **Missed**: two of the three voters sent 403 and 434 MB/s, where the limit assumes 575 |
-| No site: p50 at most 0.6 of p99, and 4 connections | [0.58, and 3.7](storm-table.md#with-direct-io-larger-tls-writes-and-a-new-order-of-admission) | Met |
-| Beside any storm, a small push in 1 s and a ref read in 0.2 s | [At most 0.92 s and 0.102 s at p99](storm-table.md#with-direct-io-larger-tls-writes-and-a-new-order-of-admission), with 3,000 agents | Met |
+| `art` on 200 machines: within 2 times the floor's | [27 s: 1.22 times](storm-table.md#the-released-build), once | Met |
+| A voter loses power, and a tenth of the hosts fail: no healthy sync fails, and p99 grows by at most 30% | [3,000 agents: none failed, and p99 was 83 s against 76 to 86](storm-table.md#the-released-build), once, when the tracker's voter lost its power. 200 agents, with a paused voter and an earlier build: [9.0 s against 8.0 and 7.3](storm-table.md#200-machines) | Met. In the simulation of lone agents, [a lost tracker or a slow first host](piece-scheduler.md#faults-from-the-start-in-a-small-site) costs more |
+| No site: p99 within 1.2 times the links' limit | [162 s: 1.04 times](storm-table.md#the-released-build), once. On slower voters, [209 s: 1.24 times](storm-table.md#with-direct-io-larger-tls-writes-and-a-new-order-of-admission) | Met; missed on voters that sent less than the 575 MB/s of the limit |
+| No site: p50 at most 0.6 of p99, and 4 connections | [0.57, and 3.4](storm-table.md#the-released-build) | Met |
+| Beside any storm, a small push in 1 s and a ref read in 0.2 s | [At most 0.68 s and 0.078 s at p99](storm-table.md#the-released-build) beside `full` on 200 machines. [1.16 s](fleet-size.md#what-stands-in-the-way) once on 496, and [2.6 s](studio-storm.md#with-bundles-on-200-machines) once beside the studio's | Met on 200 machines. **Missed** by single pushes in those two |
 
 ## One agent
 
 | Target | Measured | Result |
 |---|---|---|
 | CPU time within 1.5 times the floor's | [1.67 times with a cached tree on reserved cores, and 1.36 without one on the busy machine](agent-floor-gap.md#the-result-on-full). [1.72 for `art-4gb`](agent-floor-gap.md#direct-io-for-large-files), once | **Missed** but for uncached trees: the status calls, leases, directories and stored pieces, each of which a promise needs |
-| Bytes written within 1.1 times the files and the bytes received | [641 and 652 MB](storm-table.md#200-machines), for about 515 MB of files and 90 and 97 received: 1.06 and 1.07 times. A default workspace writes 894 MB | Met with `--agent`. **Missed** by default: a pack holds each delta's base |
+| Bytes written within 1.1 times the files and the bytes received | [641 to 654 MB](storm-table.md#the-released-build), for about 515 MB of files and 90 to 98 received: 1.06 and 1.07 times. A default workspace writes 930 MB | Met with `--agent`. **Missed** by default: a pack holds each delta's base |
 | 300 MB of memory, also for 12 GB | [112 MB for `full`, 249 MB for `art`; for 135,000 files, 188 MB of text and 305 to 312 MB with art; 290 to 312 MB for 9.6 GB in 112,500 files; 398 to 438 MB for 11.1 GB, before the last reduction](agent-floor-gap.md#memory) | Met for 40,000 files. **Missed** for 135,000 with art: about 0.7 KB for each file, and the buffers of long blobs |
 | An idle disk within 1.3 times the tree | [1.08 to 1.18 times](agent-floor-gap.md#memory), without peers | Met |
 | 100 agents on a busy disk: half the write requests, and faster than Git | [123,000 against 281,000; 8.0 s against 20.4](agent-floor-gap.md#100-agents-on-one-busy-disk) | Met, on a device with no limit of requests |
@@ -41,13 +41,13 @@ The agents that measure the nodes' CPU time are simulated clients of real nodes.
 | Target | Measured | Result |
 |---|---|---|
 | 10 ms of server CPU time for a profile agent, or 1.5 times nginx | [3,000 agents, three voters and 9,000 watchers: 16 to 19 ms in first storms, and 11 and 12 in repeated ones](studio-storm.md#with-bundles-on-ten-cores), of which 2 to 3 are the idle cost. [One voter without watchers: 20, and 7.6 and 8.2](tree-bundles.md#results). [One voter's first storm is 5.5 times nginx's 4 ms](bundles.md#the-nodes-cost-measured-again) | **Missed**: libcrypto has a third, with P-384, and each voter cuts the short intervals, most of which have one reader |
-| 3,000 such agents beside 9,000 watchers: p99 of 5 s | [13.5 to 16.5 s with simulated agents on ten cores, and 3.8 s for an eighth of them on an eighth of the voters' cores](studio-storm.md#with-bundles-on-ten-cores), once | **Missed** on ten cores, where the simulated agents' five bind. The voters need 2.3 s of 24 cores |
+| 3,000 such agents beside 9,000 watchers: p99 of 5 s | [8.3, 9.3 and 8.3 s](studio-storm.md#with-bundles-on-200-machines), with real agents on 200 machines | **Missed**: the agents' own cores need 5 s |
 | A merge ten times the memory caches: 1.3 times the CPU time | [0.85 to 1.15 times](bundles.md#the-nodes-cost-measured-again). The page cache was not bounded | Met |
 | An agent's bytes within 1.2 times the direct difference at p50, on all traffic | [0.76 to 1.08 with 16 agents](hard-traffic.md#sixteen-agents). Alone on PostgreSQL, [1.27 from a base of 30 commits, and at most 1.07 otherwise](hard-traffic.md#postgresql) | **Missed** for that move: its commits, and the ids of intermediate versions. Met for the others |
 | Nodes send each piece 1.2 times to a site with peers, under a moving trunk | [31.7 MB for 33.4 MB of distinct pieces](hard-traffic.md#sixteen-agents), with `weir.peerNetwork`. With a site alone, [1.00 times behind a far link, and 3.5 and 3.8 near the node](hard-traffic.md#a-site-alone-and-a-limited-link) | Met with that setting, and for a far site. **Missed** near an idle node, by choice: it sent 3.5 MB/s, and its hosts share only in a burst |
 | Nodes send at most twice the distinct content | [A moving trunk: 2.1 and 4.3 times. Empty machines: 0.9 and 0.7](hard-traffic.md#sixteen-agents). With a site alone near the node, 5.7 to 12.3 and 3.3; [far from it, 2.2 to 3.0 and 0.7](hard-traffic.md#a-site-alone-and-a-limited-link) | Met for empty machines with `weir.peerNetwork` or a far link. Otherwise **missed**: content is in several pieces, and a site's hosts near an idle node share only in a burst |
 | p99 5 times as fast as Git on each kind of traffic | [A moving trunk: 15 and 10 times. Empty machines: 7 and 4](hard-traffic.md#sixteen-agents), on four cores and loopback. Behind 100 Mbit/s and 80 ms, [the trunk 5.5 and 7.5 times, old bases 7.7 and 5.8, PostgreSQL's empty machines 5.3](hard-traffic.md#a-site-alone-and-a-limited-link), once each | Met on the limited link, but three shared cores bind Git there, except for empty machines. **Missed** on loopback for PostgreSQL's empty machines, where the cores bind |
-| 200 followers within 1.5 times the floor without a download | [3.0 s at p99](storm-table.md#with-direct-io-larger-tls-writes-and-a-new-order-of-admission), once, where the floor with its download takes 3.6 s | Not judged: [the floor's mode for it](storm-floor.md#without-a-download) came later. The estimate was 2.5 s |
+| 200 followers within 1.5 times the floor without a download | [2.8 s: 1.63 times](storm-table.md#the-released-build), once | **Missed**: 0.6 s pass before the first file |
 | 8,500 watchers on 0.3 cores, none refused | [0.21 and 0.22 cores, and none closed](admission.md#measured); 0.53 with pushes | Met while idle |
 | 80 ms of server CPU time for a shallow agent of stock Git | [99 and 84 ms in first storms, and 70 in a repeated one](bundles.md#the-nodes-cost-measured-again) | **Missed** in a first storm: the SHA-1 and the cipher of 31 MB |
 | A lone small sync and `git blame` no slower than in 0.5.0 | [0.84 and 0.96 times](against-0.5.0.md#small-syncs-blame-and-cold-clones) | Met |
