@@ -105,6 +105,7 @@ One run with `index.skipHash` took 0.30 s, and one with `--no-optional-locks`, w
 - `git cherry-pick`, and `git status` and `git commit` after `git merge --squash`, download the changed files outside the profile.
 - A large file that was staged and then reverted stays in `.git`, beside its copy. `weir evict` keeps it, as the manual says.
   After a refused submit the reflog has its commit, so removing it would mean expiring reflogs. Otherwise eviction would have to delete an object that no server has, which it never does.
+  With a file of 20 MiB, `git gc --prune=now` freed a staged one, and a committed one after `git reflog expire --expire-unreachable=now --all`.
 - After a fetch of a forced push, `weir log` calls the removed commits local.
 
 ## Not tried
