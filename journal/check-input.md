@@ -46,8 +46,8 @@ About 35 runs on three voters and an edge: missing, repeated, abbreviated, negat
 |---|---|
 | `recover` on an edge, and with an absent or empty data directory | One message for the three causes. Each now has its own |
 | `data_directory` is that of another node, which runs | The error told the operator to stop the wrong node. It now names the directory |
-| `data_directory` is that of another stopped voter, or of an edge | Left: `recover` accepts it under the configured name, and prints what it has. A refusal would also hit a clone whose voters have new names |
-| A second `recover` | Left: it replaces `etcd.before-recovery`. The state has every entry that the first run could replay |
+| `data_directory` is that of another stopped voter, or of an edge | Left: `recover` accepts it under the configured name, and prints what it has. A refusal would also hit a clone whose voters have new names. Another voter's data then serves a clone. An edge's does not, and no absent segment is named, which is the known issue `recover-accepts-data-directory-of-edge` |
+| A second `recover` | Left: it replaces `etcd.before-recovery`, as the manual says. The state has every entry that the first run could replay |
 | `recover` of a second voter while the first recovered one is stopped | It cannot know, and succeeds. The manual says that the later recovery stops the earlier. While the first runs, it refuses |
 
 ## Against 0.5.0

@@ -133,7 +133,7 @@ With Git 2.56, and a profile of 60,000 files in a tree of 2 million.
 | One case library; stored data in place of four old releases | [One of about 680 lines, and seven archives](test-loop.md) | Met |
 | Conditions in place of fixed sleeps | [242 of 283 stay](test-loop.md#one-case-library) | **Missed**: they time a fault, or a period in which nothing may happen |
 | No pack is cut while the object store hangs | [The segment's object stays while a node reads it](bugs/stalled-pack-loses-segment.md) | Met |
-| Fewer known issues | 58 scripts with `# Known issue`, against 63 in 0.5.0 | Met |
+| Fewer known issues | 60 scripts with `# Known issue`, against 63 in 0.5.0 | Met |
 | Debian 13's etcd 3.5 | [No package was available](resume.md#etcd-35) | Not run; the server still refuses it |
 | The lines of `src/` for each feature | [Net lines](source-structure.md#lines-for-each-feature): storm 7,528, bundles 1,974, offices 4,736, Windows 6,113, daily work 6,953, sign-in and web 5,344, upkeep 1,437. In all, 49,810 were added and 15,725 removed up to c1715dda | Counted; `src/` grew by 24% |
 | Split classes, one sync, one outcome of a push, standard names, no code for old upgrades | [The sync, the outcome and five of eight classes](source-structure.md#files-with-several-jobs) | Met in part: `Remote`, `Repository` and `Node`, two meanings of "history" and "clone", and four small branches for old programs stay |
