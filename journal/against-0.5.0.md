@@ -47,6 +47,24 @@ Only the ref read and the small push were faster in both series.
 The new configuration adds `merge.stat` and a conditional include of the file monitor's settings, and both commands started the same one child process. Medians of 21 alternating commits under load were 329 and 306 CPU-ms.
 One pair of `strace` runs differed only by a second read of the 200 added files in the new workspace, probably because they were written in the index's second. The benchmark has one sample of this command in each run.
 
+## `common-paths` with the released source
+
+Commit b0778e8e alternated with 0.5.0 three times, 0.5.0 first. **Only the third pair compares:** the runs waited 5.9 and 63.9 s, 136 and 28 s, and 0.2 and 0.2 s for the host's CPUs.
+
+| Milliseconds | 0.5.0 | New | Ratio in the third pair |
+|---|---|---|---|
+| `git add` of 200 new files | 183, 618, 215 | 418, 505, 294 | 1.37 |
+| `weir sync` of 40,000 files | 928, 1,850, 1,140 | 1,810, 1,680, 1,240 | 1.09 |
+| `git status` in a profile of 2,000 files | 37.9, 80.8, 45.5 | 88.6, 52.6, 48.4 | 1.06 |
+| 10,000 opens and reads of cached files in a mount | 1,870, 6,340, 2,120 | 5,360, 2,270, 2,170 | 1.02 |
+| `git status` | 117, 228, 142 | 243, 206, 144 | 1.01 |
+| `weir clone` | 2,250, 2,790, 1,620 | 2,590, 2,560, 1,630 | 1.01 |
+| `git commit` | 123, 286, 140 | 346, 238, 132 | 0.94 |
+| A small `git push` | 37.6, 93.8, 42.2 | 62.1, 37.3, 37.8 | 0.90 |
+| `git ls-remote` | 17.9, 37.5, 21.3 | 29.1, 16.1, 17.2 | 0.81 |
+
+No figure of the new build in that pair is above the range of 0.5.0 in the series before. One pair shows no more than that, so the manual keeps the figures of that series.
+
 ## Small syncs, blame and cold clones
 
 A script that is not in the repository called the harness, with one new cluster for each run.

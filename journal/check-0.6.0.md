@@ -78,3 +78,7 @@ I also read two others, and ran neither. `store-hung` sends the same 800 fetches
 | After the leader's power loss, one healthy node completed no push for 2.7 to 9.4 s, mostly the edge. The longest times were at format level 5 | Measured under this load only |
 | A kill between the provider's replacement of a refresh token and its storage must end the session | By reasoning. The run kills no signed-in user |
 | Offline reads, a change of the voters, overload and an object store, together with the farm | Not tried |
+
+## After the last fix
+Commit 0ec55afe ran seeds 4 and 6 side by side, on eight cores each, in 506 and 500 s. Neither had a violation or an error from a healthy node. A push was visible on every healthy node within 2.07 and 1.90 s,
+and after a lost leader a healthy node completed no push for 3.1 to 4.6 s. [The manual](../docs/guarantees.md#the-last-run) has the counts of seed 4. Seed 6 had 2,048 pushes, 895 submits and 193 syncs of the farm.

@@ -141,4 +141,4 @@ With Git 2.56, and a profile of 60,000 files in a tree of 2 million.
 | Sanitizers and fuzzers on the new code | [A first run](review-0.6.0.md#sanitizers-and-fuzzing), [a second](fuzzing.md#the-code-of-release-060) that found one leak, and [a third](fuzzing.md#after-the-last-fixes) with no finding: 346 test runs under TSan, 192 under ASan, 18 fuzz targets and 40,000 mutated requests | Done, up to bf7b1018 |
 | The recorded run under load and faults, after the last fixes | [One run](../docs/guarantees.md#the-last-run) has an upgrade from 0.5.0, sites, hosts that serve each other, bundles and sign-in. [Earlier ones](check-0.6.0.md) found two slow reads of an edge, which are fixed | Met: no violation |
 | Data, backups and workspaces of every release open whole | [40 tests, and what they omit](check-0.6.0.md#data-of-earlier-releases) | Met |
-| `common-paths` against 0.5.0 | [Ratios of 0.83 to 1.05, and 1.25 for `git commit`](against-0.5.0.md#common-paths-again) | Done; `git commit` runs as many instructions as with 0.5.0 |
+| `common-paths` against 0.5.0 | [Ratios of 0.83 to 1.05, and 1.25 for `git commit`](against-0.5.0.md#common-paths-again). [A series with the released source](against-0.5.0.md#common-paths-with-the-released-source) had only one undisturbed pair | Done; `git commit` runs as many instructions as with 0.5.0 |
